@@ -131,7 +131,7 @@ well under half. It was 44 to 63%, in 340,000 to 500,000 polls per second. One l
 | 5 µs, with 1.3 s of steal time | 91 / 1,122 | 80 |
 
 On the quiet machine a poll can itself last 3 µs, so the fixed interval became a pause of 1.5 times the poll, at most 5 µs.
-The count of such hits is binomial, so single runs decide little; [docs/performance.md](../docs/performance.md) has the
+The count of such hits is binomial, so single runs decide little; [docs/performance.md](../docs/reference/performance.md) has the
 final runs. Not built: letting the peer agents create append requests, and skipping polls for acknowledgements that
 commit nothing. Each would remove about a fifth of the step, by its profile.
 

@@ -70,7 +70,7 @@ A voter also confirms only at a second probe. After a stall of its own receiving
 
 With both, four quiet runs of 242 s in total had no handover at 1 ms, although one had a commit gap of 4 ms. The target's 10 minutes were not run.
 
-That build also ran on a host that happened to have 45 to 97 s of steal time per run; [the manual](../docs/handover.md#measurements) has the table. The
+That build also ran on a host that happened to have 45 to 97 s of steal time per run; [the manual](../docs/operations/handover.md#measurements) has the table. The
 plain timeout had 138 to 177 elections in 6 s, and the handover 0 or 1. That one run had 108,685 failed requests, so "never worse than the default" is not
 shown. Most injected pauses caused no handover there, probably because the budget was used up during the setup; the logs were not kept.
 

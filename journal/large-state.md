@@ -42,6 +42,6 @@ So client agents get 8 CPUs with TLS or above 8,192 connections.
 
 ## Twenty minutes at the peak
 
-`soak.toml` at commit 7989ea6 verified with no miss; [performance.md](../docs/performance.md) has the figures. The disk use
+`soak.toml` at commit 7989ea6 verified with no miss; [performance.md](../docs/reference/performance.md) has the figures. The disk use
 grew by 4 MiB a minute, and only in the snapshots, from 304.8 to 313.3 MB each. They encode balances compactly, so the
 likely cause is that more accounts had changed. A build at the lowest priority shared two background CPUs for part of the run.

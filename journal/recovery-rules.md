@@ -10,7 +10,7 @@ old disks.
 
 ## Rules
 
-[docs/consensus.md](../docs/consensus.md#recovery-sets) states the result. With all six rules, none of 14,500,000 seeds
+[docs/consensus.md](../docs/internals/consensus.md#recovery-sets) states the result. With all six rules, none of 14,500,000 seeds
 of the model failed. Each has a mutation that the simulator's random runs detect.
 
 | | Rule | Mutation |
@@ -72,7 +72,7 @@ excludes the return. With all five in the set, replica 5 holds the records, so n
 
 ## The simulator
 
-Seeds from 3,000,000 on draw 1 to 8 voters and the faults that [docs/testing.md](../docs/testing.md) lists. The injector
+Seeds from 3,000,000 on draw 1 to 8 voters and the faults that [docs/testing.md](../docs/internals/testing.md) lists. The injector
 does not know which requested changes have committed, so it applies the fault bound to the fewest voters that they may leave.
 
 Three earlier changes had made the simulator milder, and are undone for all seeds. Membership steps no longer wait for

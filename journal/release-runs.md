@@ -1,6 +1,6 @@
 # The runs behind the figures of 0.2.0
 
-Times are in µs, and a triple is the client's p50 / p99 / p99.99. [docs/performance.md](../docs/performance.md) has the method and the medians.
+Times are in µs, and a triple is the client's p50 / p99 / p99.99. [docs/performance.md](../docs/reference/performance.md) has the method and the medians.
 Each table is one alternating series. The first used commit c6a72c3, which lacks only the benchmark's `session_storm` fault, and the others 64783f3.
 
 ## Peak, on the quiet machine

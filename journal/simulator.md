@@ -64,7 +64,7 @@ Each was the simulator leaving the fault bound or expecting too much.
 
 ### Independent review
 
-The author of neither the simulator nor these changes compared the first five with [the promises](../docs/guarantees.md). The last two were reviewed separately, also not by their author: the first keeps the bound of 30 s plus one session timeout, and the second counts only bytes that the replica submitted and whose sync completed. The fix of bug 7 was reviewed too: a learner wins only with a majority of the voters, as a leader that is being removed does.
+The author of neither the simulator nor these changes compared the first five with [the promises](../docs/reference/guarantees.md). The last two were reviewed separately, also not by their author: the first keeps the bound of 30 s plus one session timeout, and the second counts only bytes that the replica submitted and whose sync completed. The fix of bug 7 was reviewed too: a learner wins only with a majority of the voters, as a leader that is being removed does.
 
 | Seed | Verdict |
 |---|---|

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Usage: benchmark_clients.sh CLUSTER_TOML RATE...
-# Loads a running ledger cluster from C++, Java and Go in turn, three times at each rate. docs/c.md has the method.
+# Loads a running ledger cluster from C++, Java and Go in turn, three times at each rate. docs/guide/c.md has the
+# method.
 set -euo pipefail
 config_path=$(realpath "${1:?usage: $0 CLUSTER_TOML RATE...}")
 source "$(dirname "$0")/common.sh"

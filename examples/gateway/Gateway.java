@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
 
 /**
  * Charges each payment of a file exactly once, however many gateways send it and however often they are restarted. See
- * docs/gateway.md.
+ * docs/guide/gateway.md.
  */
 public final class Gateway {
   private static final long POLL_TIMEOUT_NANOS = 100_000_000;

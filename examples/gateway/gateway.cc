@@ -1,5 +1,5 @@
 // Charges each payment of a file exactly once, however many gateways send it and however often they are restarted. See
-// docs/gateway.md.
+// docs/guide/gateway.md.
 #include <flatlog/client.h>
 #include <flatlog/ledger_card.h>
 

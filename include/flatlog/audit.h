@@ -1,4 +1,4 @@
-// The ledger's results, expiries and contents, computed outside the cluster. See docs/audit.md.
+// The ledger's results, expiries and contents, computed outside the cluster. See docs/guide/audit.md.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// Submits commands and queries to a cluster. docs/clients.md is the guide.
+// Submits commands and queries to a cluster. docs/guide/clients.md is the guide.
 #pragma once
 
 #include <array>

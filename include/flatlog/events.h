@@ -1,4 +1,4 @@
-// Publishes the results of a state machine to Kafka consumers. See docs/events.md.
+// Publishes the results of a state machine to Kafka consumers. See docs/guide/events.md.
 #pragma once
 
 #include <cstddef>
@@ -67,7 +67,7 @@ class EventPublisher {
 // id. `type` outlives it.
 std::unique_ptr<EventPublisher> create_result_publisher(const StateMachineType& type);
 
-// docs/events.md describes each as an option of `flatlog events serve`.
+// docs/guide/events.md describes each as an option of `flatlog events serve`.
 struct EventServerOptions {
   std::filesystem::path config_path;
   std::filesystem::path directory;

@@ -1,4 +1,4 @@
-// The C API, in libflatlog.so. docs/c.md is the guide.
+// The C API, in libflatlog.so. docs/guide/c.md is the guide.
 //
 // The ABI is stable: later versions add functions and constants, and give meanings to reserved fields, but
 // change no layout. Zero-initialize options; 0 and NULL select the defaults. Expect constants that are not listed.
@@ -48,7 +48,7 @@ enum flatlog_status {
   FLATLOG_STATUS_INVALID_REQUEST = 6,
 };
 
-// The reasons that flatlog_client_submit returns. A completion can have any reason of docs/protocol.md.
+// The reasons that flatlog_client_submit returns. A completion can have any reason of docs/reference/protocol.md.
 enum flatlog_reason {
   FLATLOG_REASON_NONE = 0,
   FLATLOG_REASON_WINDOW_FULL = 2,
@@ -119,7 +119,7 @@ void flatlog_client_close(flatlog_client* client);
 const char* flatlog_get_status_name(uint8_t status);
 const char* flatlog_get_reason_name(uint8_t reason);
 
-// The ledger, whose rules are in docs/ledger.md. These are its codes and ids, and the commands of version 2.
+// The ledger, whose rules are in docs/guide/ledger.md. These are its codes and ids, and the commands of version 2.
 
 enum flatlog_ledger_operation {
   FLATLOG_LEDGER_DEPOSIT = 1,

@@ -1,5 +1,5 @@
 // The built-in state machines, `ledger` and `sequencer`, and the commands of ledger version 2. The card commands are in
-// flatlog/ledger_card.h. See docs/ledger.md.
+// flatlog/ledger_card.h. See docs/guide/ledger.md.
 #pragma once
 
 #include <bit>
@@ -15,7 +15,7 @@
 
 namespace flatlog {
 
-// docs/ledger.md lists the options.
+// docs/guide/ledger.md lists the options.
 const StateMachineType& get_ledger_type();
 
 // Commands are opaque. A command's result is its index and any query's result is the index of the last
@@ -136,7 +136,7 @@ constexpr Request make_settle(HoldId id, AccountId account_id, Amount amount) no
 }
 
 // Every code other than kOk is a decline: this command was not applied. A repeat gets the original's decline, with the
-// exceptions in docs/ledger.md, and the repeat of an applied command gets the code that was_applied accepts.
+// exceptions in docs/guide/ledger.md, and the repeat of an applied command gets the code that was_applied accepts.
 enum class ResultCode : std::uint8_t {
   kOk = 0,
   kMalformedRequest = 1,

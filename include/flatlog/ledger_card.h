@@ -1,4 +1,4 @@
-// The card commands of ledger version 3, and their byte layouts. See docs/ledger.md.
+// The card commands of ledger version 3, and their byte layouts. See docs/guide/ledger.md.
 #pragma once
 
 #include <array>

@@ -1,5 +1,5 @@
 // Tables that can be saved while they change. A state machine that keeps its state in them needs one instance per
-// replica instead of two. docs/embedding.md has an example.
+// replica instead of two. docs/guide/embedding.md has an example.
 #pragma once
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-# Scrape each cluster as one job whose name starts with "flatlog". The remedies are in docs/runbook.md.
+# Scrape each cluster as one job whose name starts with "flatlog". The remedies are in docs/operations/runbook.md.
 groups:
   - name: flatlog
     rules:
@@ -149,7 +149,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A certificate expires within 30 days.
-          description: Renew it, as docs/security.md describes.
+          description: Renew it, as docs/operations/security.md describes.
       - alert: FlatlogCertificateExpires
         expr: min by (job, kind, name) (flatlog_certificate_expiry_timestamp_seconds) - time() < 3 * 86400
         labels: {severity: critical}

@@ -264,7 +264,7 @@ tests:
           - exp_labels: {job: flatlog, kind: client, name: gateway, severity: warning}
             exp_annotations:
               summary: A certificate expires within 30 days.
-              description: Renew it, as docs/security.md describes.
+              description: Renew it, as docs/operations/security.md describes.
   - interval: 15s
     input_series:
       - {series: 'flatlog_certificate_expiry_timestamp_seconds{job="flatlog",instance="a",kind="node",name="node-1"}', values: 259500x44}

@@ -1,4 +1,4 @@
-# Scrape the instances of `flatlog events` as a job whose name starts with "events". See docs/events.md.
+# Scrape the instances of `flatlog events` as a job whose name starts with "events". See docs/guide/events.md.
 groups:
   - name: flatlog-events
     rules:
@@ -37,7 +37,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A file of an event server is damaged.
-          description: The log or the HTTP response names it. See docs/event-storage.md.
+          description: The log or the HTTP response names it. See docs/internals/event-storage.md.
       - alert: FlatlogEventsPeerUnreachable
         expr: flatlog_events_unreachable_peers > 0
         for: 1m

@@ -1,5 +1,5 @@
-// The two modes of `flatlog bench`. Both return the report of docs/benchmarking.md, print progress on standard
-// error, and throw Error if the run cannot be completed. Call them before starting other threads.
+// The two modes of `flatlog bench`. Both return the report of docs/operations/benchmarking.md, print progress on
+// standard error, and throw Error if the run cannot be completed. Call them before starting other threads.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,4 @@
-// The rules of docs/ledger.md for the requests of card_flows.h. It shares no code with src/ledger.
+// The rules of docs/guide/ledger.md for the requests of card_flows.h. It shares no code with src/ledger.
 #pragma once
 
 #include <cstdint>

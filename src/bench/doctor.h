@@ -17,8 +17,8 @@ struct DoctorOptions {
   std::size_t connection_count = 2000;
 };
 
-// Returns the report of docs/benchmarking.md. Changes no setting, and removes its files. Call it before starting
-// other threads.
+// Returns the report of docs/operations/benchmarking.md. Changes no setting, and removes its files. Call it before
+// starting other threads.
 Json run_doctor(const DoctorOptions& options);
 
 std::string format_doctor_report(const Json& report);

@@ -1,4 +1,5 @@
-// The rules of docs/ledger.md for time-ordered ids, written independently of src/ledger and as plainly as possible.
+// The rules of docs/guide/ledger.md for time-ordered ids, written independently of src/ledger and as plainly as
+// possible.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// The contents of a workload file. docs/benchmarking.md describes the format.
+// The contents of a workload file. docs/operations/benchmarking.md describes the format.
 #pragma once
 
 #include <array>

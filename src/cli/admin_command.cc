@@ -89,8 +89,9 @@ void check_awaited_nodes(AdminSession& session, const NodeStatuses& nodes, Index
   for (const NodeStatus& node : nodes) {
     if ((awaits_snapshots ? node.status.snapshot_index : node.status.state_checksum_index) >= index) continue;
     if (session.has_diverged(node)) {
-      throw_error("node {} has diverged, and passes no checkpoint; see \"Diverged results\" in docs/runbook.md",
-                  node.id);
+      throw_error(
+          "node {} has diverged, and passes no checkpoint; see \"Diverged results\" in docs/operations/runbook.md",
+          node.id);
     }
     if (has_stalled_disk(node.status) && stalled_ids.insert(node.id).second) {
       log_message(LogLevel::kWarning, "waiting for node {}, whose disk is stalled; stop it to omit it", node.id);

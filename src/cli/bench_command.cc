@@ -47,7 +47,8 @@ void add_bench_command(CLI::App& app) {
   const auto arguments = std::make_shared<BenchArguments>();
   bench::BenchClusterOptions& cluster = arguments->cluster;
   CLI::App& command = *app.add_subcommand("bench", "Run a workload, verify every reply and report the latency");
-  command.add_option("--workload", arguments->workload_path, "The workload file; see docs/benchmarking.md")->required();
+  command.add_option("--workload", arguments->workload_path, "The workload file; see docs/operations/benchmarking.md")
+      ->required();
   CLI::Option* config =
       command.add_option("--config", arguments->config_path, "Use this running cluster, and inject no faults");
   command.add_option("--directory", cluster.directory, "Start a cluster in a temporary subdirectory of this directory");

@@ -1,4 +1,4 @@
-// A clearing file, validated and in memory. docs/clearing.md has its format.
+// A clearing file, validated and in memory. docs/guide/clearing.md has its format.
 #pragma once
 
 #include <deque>

@@ -47,7 +47,7 @@ const char* explain_decline(const ledger::Request& request, ledger::ResultCode c
                  "is not safe to retry"
                : "time-ordered ids need ledger version 2, so upgrade every member first";
   }
-  return "docs/ledger.md explains each decline";
+  return "docs/guide/ledger.md explains each decline";
 }
 
 void add_hold_details(Json& report, const ledger::HoldDetails& details) {

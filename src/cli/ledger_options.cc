@@ -60,7 +60,7 @@ const char* explain_card_decline(ledger::ResultCode code) {
     case kHoldsFull:
       return "raise max_card_records";
     default:
-      return "docs/ledger.md explains each decline";
+      return "docs/guide/ledger.md explains each decline";
   }
 }
 

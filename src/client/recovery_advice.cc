@@ -79,7 +79,8 @@ std::string advise_on_recovery(std::span<const NodeStatus> nodes) {
     reason = WaitReason::kRemoved;
   std::string advice = get_explanation(reason);
   if (reason == WaitReason::kBareMajority && reference.membership.count_voters() <= kMaxFixedVoters) {
-    advice += ". One or two voters need this after every reboot; see \"One or two voters\" in docs/runbook.md";
+    advice +=
+        ". One or two voters need this after every reboot; see \"One or two voters\" in docs/operations/runbook.md";
   }
   std::set<ReplicaId> moved_ids;
   for (const PeerStatus& peer : reference.peers) {
@@ -100,7 +101,7 @@ std::string advise_on_recovery(std::span<const NodeStatus> nodes) {
   if (reason == WaitReason::kNoMajority && !damaged_ids.empty()) {
     advice += fmt::format(
         ". Damaged voters: {}; check that their volumes are mounted. See \"Missing volume\" and \"Lost site\" in "
-        "docs/runbook.md",
+        "docs/operations/runbook.md",
         fmt::join(damaged_ids, ", "));
   }
   return advice;

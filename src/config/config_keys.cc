@@ -303,8 +303,9 @@ std::string suggest_key(std::span<const Key<Target>> keys, std::string_view name
     return std::ranges::mismatch(name, key.name).in1 - name.begin();
   };
   const auto closest = std::ranges::max_element(keys, {}, get_prefix_length);
-  if (get_prefix_length(*closest) < kMinPrefixLength) return "remove it, or see docs/configuration.md for the keys";
-  return fmt::format("did you mean {}? See docs/configuration.md for the keys", closest->name);
+  if (get_prefix_length(*closest) < kMinPrefixLength)
+    return "remove it, or see docs/reference/configuration.md for the keys";
+  return fmt::format("did you mean {}? See docs/reference/configuration.md for the keys", closest->name);
 }
 
 // Calls `read_value`, and completes the message of its Error.

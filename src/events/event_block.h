@@ -1,4 +1,4 @@
-// The events of a range of log entries, grouped by partition. See docs/event-storage.md.
+// The events of a range of log entries, grouped by partition. See docs/internals/event-storage.md.
 #pragma once
 
 #include <optional>

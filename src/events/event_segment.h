@@ -1,4 +1,4 @@
-// One file of consecutive blocks. See docs/event-storage.md.
+// One file of consecutive blocks. See docs/internals/event-storage.md.
 #pragma once
 
 #include <filesystem>

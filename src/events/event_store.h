@@ -1,4 +1,4 @@
-// The retained events of one instance. See docs/event-storage.md.
+// The retained events of one instance. See docs/internals/event-storage.md.
 #pragma once
 
 #include <atomic>

@@ -1,4 +1,4 @@
-// The history's HTTP resources. See docs/history.md.
+// The history's HTTP resources. See docs/guide/history.md.
 #pragma once
 
 #include "event_server/event_server.h"

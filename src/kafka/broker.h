@@ -1,4 +1,4 @@
-// The read side of the Kafka protocol, for one topic. See docs/events.md.
+// The read side of the Kafka protocol, for one topic. See docs/guide/events.md.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-// The card commands, in the order of the rules in docs/ledger.md.
+// The card commands, in the order of the rules in docs/guide/ledger.md.
 #include <algorithm>
 
 #include "base/bytes.h"

@@ -1,4 +1,4 @@
-// The snapshot format of CardTable. docs/ledger.md specifies it.
+// The snapshot format of CardTable. docs/guide/ledger.md specifies it.
 #include <fmt/core.h>
 
 #include "ledger/card_table.h"

@@ -36,7 +36,7 @@ struct IdLookup {
   const IdRecord* record = nullptr;
 };
 
-// docs/ledger.md defines each.
+// docs/guide/ledger.md defines each.
 struct HoldCapacities {
   std::size_t max_holds = 0;
   std::size_t max_early_releases = 0;

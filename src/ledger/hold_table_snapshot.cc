@@ -1,4 +1,4 @@
-// The snapshot formats of HoldTable. docs/ledger.md specifies them.
+// The snapshot formats of HoldTable. docs/guide/ledger.md specifies them.
 #include <fmt/core.h>
 
 #include <atomic>

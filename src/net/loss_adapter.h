@@ -6,7 +6,7 @@
 namespace flatlog {
 
 // Selects BBR for a TCP connection while it loses packets. Reno's rate falls with the root of the loss rate: to 1.5
-// MB/s at 5% and a round trip of 2 ms. See docs/replication.md.
+// MB/s at 5% and a round trip of 2 ms. See docs/internals/replication.md.
 class LossAdapter {
  public:
   // Neither blocks nor allocates. Precondition: is_bbr_available().

@@ -129,7 +129,7 @@ void ClusterSeal::replace_generation(ReplicaId id, const SealRequest& request) {
     if (!has_timed_out) continue;
     throw_error(
         "replica {} has not {} the change of its seal within {} ms; check its log, and that its state directory is "
-        "writable. See \"Lost site\" in docs/runbook.md",
+        "writable. See \"Lost site\" in docs/operations/runbook.md",
         id, status.saved_generation != request.generation ? "saved" : "applied", timeout_ns_ / kMillisecond);
   }
 }

@@ -70,7 +70,7 @@ NodeStatuses check_cluster_has_stopped(const Config& config, AdminClient& client
   if (const std::vector<ReplicaId> ids = check_no_node_is_hidden(log, answering_nodes); !ids.empty()) {
     throw_error(
         "nodes {} run version 0.3, which can neither report the nodes that it reaches nor be sealed; restart them with "
-        "this version. If one has a stalled disk, see \"Lost site\" in docs/runbook.md first",
+        "this version. If one has a stalled disk, see \"Lost site\" in docs/operations/runbook.md first",
         fmt::join(ids, ","));
   }
   return nodes;

@@ -34,7 +34,8 @@ const char* find_remedy(Status status, Reason reason) {
        "the learner's certificate cannot vote; run `flatlog admin issue-certificate --replica ID --voter`, copy both "
        "files to its host, and retry"},
       {Reason::kUpgradeIncomplete, "a node runs version 0.3, which would ignore this; finish the upgrade first"},
-      {Reason::kRevocationsFull, "4096 names are revoked already; see \"Replace the CA\" in docs/security.md"},
+      {Reason::kRevocationsFull,
+       "4096 names are revoked already; see \"Replace the CA\" in docs/operations/security.md"},
       {Reason::kMemberCountOutOfRange,
        "a cluster has 1 to 8 voters, and at most 9 members; a fixed membership has 1 or 2 voters and no learner, and "
        "never changes"},

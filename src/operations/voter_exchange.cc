@@ -165,7 +165,9 @@ void check_replacement(const ClusterView& view, ReplicaId old_id, const Member& 
   const Membership& membership = view.get_membership();
   check_membership_can_change(membership);
   if (replacement.id == old_id) {
-    throw_error("replica {} has that address itself; select another, or see \"Lost disk\" in docs/runbook.md", old_id);
+    throw_error(
+        "replica {} has that address itself; select another, or see \"Lost disk\" in docs/operations/runbook.md",
+        old_id);
   }
   if (membership.has_removed(replacement.id)) throw RefusalError(Status::kInvalidRequest, Reason::kReplicaIdUsed);
   const bool is_resumed = membership.has_removed(old_id) && membership.find_member(replacement.id) != nullptr;

@@ -1,4 +1,4 @@
-// Commands, queries and their replies in datagrams. docs/datagram-protocol.md specifies the protocol.
+// Commands, queries and their replies in datagrams. docs/reference/datagram-protocol.md specifies the protocol.
 #pragma once
 
 #include <cstdint>

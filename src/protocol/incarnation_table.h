@@ -1,4 +1,4 @@
-// The incarnation of each member that the log has recorded. docs/consensus.md describes its use.
+// The incarnation of each member that the log has recorded. docs/internals/consensus.md describes its use.
 #pragma once
 
 #include <array>

@@ -79,18 +79,19 @@ const char* get_explanation(WaitReason reason) noexcept {
              "allow-bare-majority --previous-hosts-erased`";
     case WaitReason::kReturnedReplica:
       return "a voter seems to be on a host or directory that it had left, with an old disk; stop it there, and run "
-             "`flatlog serve` where it last ran, or start the other voters. See \"Moved replica\" in docs/runbook.md";
+             "`flatlog serve` where it last ran, or start the other voters. See \"Moved replica\" in "
+             "docs/operations/runbook.md";
     case WaitReason::kLaterLog:
       return "the replica with the latest log cannot be elected; repair its disk if that is stalled, and start or "
-             "reconnect the voters that it lists. See \"Later log\" in docs/runbook.md";
+             "reconnect the voters that it lists. See \"Later log\" in docs/operations/runbook.md";
     case WaitReason::kRemoved:
       return "a replica was removed from the cluster, or a higher id was added before it, and a log that still lists "
              "it is outdated; use a cluster.toml with the current members, and stop and erase each removed replica. "
-             "See \"Removed replica\" in docs/runbook.md";
+             "See \"Removed replica\" in docs/operations/runbook.md";
     case WaitReason::kSealed:
       return "`flatlog recover` or `admin seal` has sealed this cluster, so that a new one can replace it; use the new "
              "cluster's cluster.toml. Only if no new cluster has accepted a command or will, run `flatlog admin "
-             "unseal`. See \"Lost site\" in docs/runbook.md";
+             "unseal`. See \"Lost site\" in docs/operations/runbook.md";
   }
   return "unknown";
 }

@@ -1,5 +1,5 @@
 // A shorter encoding of the entries in a peer frame, for links between hosts. It omits padding, indexes and chained
-// checksums, and has about 18 bytes of header per entry instead of 64. See docs/peer-protocol.md.
+// checksums, and has about 18 bytes of header per entry instead of 64. See docs/internals/peer-protocol.md.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// The share of each connection while the leader is overloaded. See docs/protocol.md.
+// The share of each connection while the leader is overloaded. See docs/reference/protocol.md.
 #pragma once
 
 #include <algorithm>

@@ -66,7 +66,7 @@ void MembershipRecordFile::check_last_index(Index last_index) const {
   if (last_index >= saved_record_.committed_id.index) return;
   log_message(LogLevel::kWarning,
               "the log ends at index {}, but {} records a membership that was committed by index {}; this replica "
-              "elects no leader without that entry. See \"Later log\" in docs/runbook.md",
+              "elects no leader without that entry. See \"Later log\" in docs/operations/runbook.md",
               last_index, path_.native(), saved_record_.committed_id.index);
 }
 

@@ -1,4 +1,4 @@
-// The capacities that a peak rate of commands needs. docs/deployment.md#sizing has the assumptions.
+// The capacities that a peak rate of commands needs. docs/operations/deployment.md#sizing has the assumptions.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// Consensus, without I/O, clocks or threads. docs/consensus.md describes the protocol.
+// Consensus, without I/O, clocks or threads. docs/internals/consensus.md describes the protocol.
 //
 // The comments in this directory cite the Raft paper (Ongaro and Ousterhout, "In Search of an Understandable Consensus
 // Algorithm", extended version) and the dissertation (Ongaro, "Consensus: Bridging Theory and Practice").

@@ -9,7 +9,7 @@ namespace flatlog {
 struct Progress;
 
 // Decides whether the leader sends a member its entries, or asks a follower of the fastest quorum to. It affects only
-// the route of entries: heartbeats and responses are always direct. See docs/replication.md.
+// the route of entries: heartbeats and responses are always direct. See docs/internals/replication.md.
 class RelayPlanner {
  public:
   RelayPlanner(const RaftContext& context, const PerPeer<Progress>& progress)

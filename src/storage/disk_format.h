@@ -1,4 +1,4 @@
-// The records of a data directory. docs/storage.md describes the files that hold them.
+// The records of a data directory. docs/internals/storage.md describes the files that hold them.
 #pragma once
 
 #include <cstdint>

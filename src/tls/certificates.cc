@@ -275,7 +275,7 @@ CertificateStamp read_certificate_stamp(const std::filesystem::path& path, Clust
   if (!subject.has_cluster_id(cluster_id))
     throw_error("{} is not a certificate of cluster {}", path.native(), cluster_id);
   if (subject.get_roles().empty()) {
-    throw_error("{} has no role. To revoke a CA, see \"Replace the CA\" in docs/security.md", path.native());
+    throw_error("{} has no role. To revoke a CA, see \"Replace the CA\" in docs/operations/security.md", path.native());
   }
   if (X509_cmp_current_time(X509_get0_notBefore(certificate.get())) > 0)
     throw_error("{} is not yet valid", path.native());

@@ -1,5 +1,5 @@
 // The protection of datagrams: the AEAD of RFC 9001 section 5.3, under keys from the TLS exporter. See
-// docs/datagram-protocol.md.
+// docs/reference/datagram-protocol.md.
 #pragma once
 
 #include <string_view>

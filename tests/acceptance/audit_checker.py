@@ -1,4 +1,4 @@
-"""Compares the output of `flatlog ledger list` and `flatlog tail --results` (docs/audit.md) with the model."""
+"""Compares the output of `flatlog ledger list` and `flatlog tail --results` (docs/guide/audit.md) with the model."""
 
 import json
 from collections import Counter, defaultdict

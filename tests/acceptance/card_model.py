@@ -1,4 +1,4 @@
-"""The card commands of docs/ledger.md, on the accounts and holds of ledger_model.py."""
+"""The card commands of docs/guide/ledger.md, on the accounts and holds of ledger_model.py."""
 
 import heapq
 import struct

@@ -1,4 +1,5 @@
-"""Checks a recorded history against the promises of docs/guarantees.md. The exit status is 1 after a violation.
+"""Checks a recorded history against the promises of docs/reference/guarantees.md. The exit status is 1 after a
+violation.
 
 The committed log is the candidate linearization: each result must equal the model's at the reply's index, and the
 order of the indexes must agree with real time.

@@ -1,4 +1,5 @@
-"""A client for docs/datagram-protocol.md that adds every reply to a History, and simulates a faulty network."""
+"""A client for docs/reference/datagram-protocol.md that adds every reply to a History, and simulates a faulty
+network."""
 
 import asyncio
 import contextlib

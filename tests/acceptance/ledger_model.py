@@ -1,4 +1,4 @@
-"""The accounts of docs/ledger.md, and its commands of versions 1 and 2.
+"""The accounts of docs/guide/ledger.md, and its commands of versions 1 and 2.
 
 The only limits are max_accounts and max_remembered_ids. The recorder's workload reaches neither the other capacities,
 nor the limit on sources, nor the retention time of version 1.

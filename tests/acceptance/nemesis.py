@@ -1,4 +1,4 @@
-"""Runs a new five-voter cluster on this host and injects faults, within the bound of docs/guarantees.md.
+"""Runs a new five-voter cluster on this host and injects faults, within the bound of docs/reference/guarantees.md.
 
 It needs a load, such as recorder.py. After each fault the cluster must recover and commit again, and no node may
 exit by itself. It prints each fault, then "done", and stops the cluster at the end of its standard input.

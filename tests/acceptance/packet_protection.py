@@ -1,4 +1,4 @@
-"""The packet protection of docs/datagram-protocol.md#protection."""
+"""The packet protection of docs/reference/datagram-protocol.md#protection."""
 
 import hashlib
 import struct

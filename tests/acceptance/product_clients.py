@@ -1,4 +1,5 @@
-"""Records the product's client library (docs/c.md), archiver (docs/backup.md) and audit (docs/audit.md)."""
+"""Records the product's client library (docs/guide/c.md), archiver (docs/operations/backup.md) and audit
+(docs/guide/audit.md)."""
 
 import asyncio
 import ctypes

@@ -1,4 +1,5 @@
-"""The promises of docs/cli.md, backup.md and runbook.md about deposit ids, archives and volumes, on real processes."""
+"""The promises of docs/reference/cli.md, backup.md and runbook.md about deposit ids, archives and volumes, on real
+processes."""
 
 import asyncio
 import json

@@ -1,4 +1,4 @@
-"""Confirms the read rate that docs/architecture.md gives for a connection that floods the leader.
+"""Confirms the read rate that docs/internals/architecture.md gives for a connection that floods the leader.
 
 One connection pipelines large queries, first alone and then beside other clients. Alone it is the positive control,
 and must exceed the limit. Every query must be answered. The result depends on timing, so it needs an idle host.

@@ -1,4 +1,4 @@
-"""A client for docs/protocol.md and docs/stream-protocol.md. It shares no code with the product."""
+"""A client for docs/reference/protocol.md and docs/reference/stream-protocol.md. It shares no code with the product."""
 
 import asyncio
 import ssl

@@ -1,6 +1,6 @@
 // The traffic of a commit between machines, without flatlog: a datagram to the leader, TCP to each writer, a durable
 // write, and a reply once a majority has written. It has no order, TLS, checksum, session or retry, so it shows what
-// the machines and their network allow. See docs/scaling.md.
+// the machines and their network allow. See docs/operations/scaling.md.
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <netinet/in.h>

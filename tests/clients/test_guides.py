@@ -1,4 +1,4 @@
-"""Builds and runs the first program of each language's page in docs/."""
+"""Builds and runs the first program of each language's page in docs/guide."""
 
 import os
 import re
@@ -14,7 +14,7 @@ EXPECTED_OUTPUT = "available=8000 held=0\n"
 
 
 def extract_program(language, source_path):
-    page = (REPOSITORY_ROOT / f"docs/{language}.md").read_text()
+    page = (REPOSITORY_ROOT / f"docs/guide/{language}.md").read_text()
     source_path.write_text(re.search(rf"```{language}\n(.*?)```", page, re.DOTALL)[1])
     return source_path
 

@@ -1,4 +1,4 @@
-// Runs `admin revoke`, and the replacement of the CA with its commands taken from docs/security.md.
+// Runs `admin revoke`, and the replacement of the CA with its commands taken from docs/operations/security.md.
 #include <fmt/format.h>
 
 #include <fstream>
@@ -13,7 +13,7 @@ namespace {
 namespace fs = std::filesystem;
 
 std::vector<std::string> read_documented_steps() {
-  const std::string text = read_file(fs::path(FLATLOG_SOURCE_DIRECTORY) / "docs/security.md");
+  const std::string text = read_file(fs::path(FLATLOG_SOURCE_DIRECTORY) / "docs/operations/security.md");
   const std::size_t section_start = text.find("\n## Replace the CA\n");
   const std::size_t section_end = text.find("\n## ", section_start + 1);
   const std::string_view fence = "```sh\n";

@@ -1,4 +1,4 @@
-// Random faults, within the fault bound of docs/guarantees.md.
+// Random faults, within the fault bound of docs/reference/guarantees.md.
 #pragma once
 
 #include <list>

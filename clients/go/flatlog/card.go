@@ -27,7 +27,7 @@ func getAddress(bytes []byte) unsafe.Pointer {
 	return unsafe.Pointer(&bytes[0])
 }
 
-// CardRequest is a card command or query. The fields that the operation does not use must be zero; docs/ledger.md
+// CardRequest is a card command or query. The fields that the operation does not use must be zero; docs/guide/ledger.md
 // lists them.
 type CardRequest struct {
 	Operation CardOperation

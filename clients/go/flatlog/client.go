@@ -1,5 +1,5 @@
 // Package flatlog is the client of flatlog, a replicated command log. It wraps libflatlog.so, which it finds with
-// pkg-config. docs/go.md is the guide.
+// pkg-config. docs/guide/go.md is the guide.
 package flatlog
 
 // #cgo pkg-config: flatlog

@@ -62,7 +62,7 @@ const (
 	OperationGetHold Operation = 6
 )
 
-// ResultCode is CodeOK, or why the ledger declined a request. See docs/ledger.md.
+// ResultCode is CodeOK, or why the ledger declined a request. See docs/guide/ledger.md.
 type ResultCode uint8
 
 const (
@@ -128,7 +128,7 @@ const (
 	CardGetBatch   CardOperation = 14
 )
 
-// CardFlags modify a CardHold, CardAdjust or CardPost. See docs/ledger.md.
+// CardFlags modify a CardHold, CardAdjust or CardPost. See docs/guide/ledger.md.
 type CardFlags uint8
 
 const (

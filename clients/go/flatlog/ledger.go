@@ -37,7 +37,7 @@ func (id ID) toC() C.flatlog_ledger_id {
 	return C.flatlog_ledger_id{C.uint64_t(id.Low), C.uint64_t(id.High)}
 }
 
-// Request is a command or query of ledger version 2. docs/ledger.md says which fields each operation uses.
+// Request is a command or query of ledger version 2. docs/guide/ledger.md says which fields each operation uses.
 type Request struct {
 	Operation Operation
 	ID        ID
@@ -72,7 +72,7 @@ func DecodeRequest(payload []byte) (Request, error) {
 	}, nil
 }
 
-// Result is the ledger's answer. docs/ledger.md says for which codes the account's amounts are set.
+// Result is the ledger's answer. docs/guide/ledger.md says for which codes the account's amounts are set.
 type Result struct {
 	Code      ResultCode
 	Available uint64

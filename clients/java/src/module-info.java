@@ -1,4 +1,4 @@
-/** The client of flatlog, a replicated command log. docs/java.md is the guide. */
+/** The client of flatlog, a replicated command log. docs/guide/java.md is the guide. */
 module flatlog {
   exports flatlog;
 }

@@ -1,4 +1,4 @@
-"""The ledger's results, expiries and contents, as described in docs/audit.md.
+"""The ledger's results, expiries and contents, as described in docs/guide/audit.md.
 
 Computing them takes the ledger itself, so this module runs the `flatlog` executable and decodes its output.
 """

@@ -1,4 +1,4 @@
-"""The ledger's card commands, as specified in docs/ledger.md."""
+"""The ledger's card commands, as specified in docs/guide/ledger.md."""
 
 import hashlib
 import struct

@@ -1,4 +1,4 @@
-"""The ledger's result codes and the commands of version 2, as specified in docs/ledger.md."""
+"""The ledger's result codes and the commands of version 2, as specified in docs/guide/ledger.md."""
 
 import secrets
 import struct

@@ -1,4 +1,4 @@
-"""Sends a list of requests to the leader, with the retry and reporting rules of docs/protocol.md."""
+"""Sends a list of requests to the leader, with the retry and reporting rules of docs/reference/protocol.md."""
 
 import time
 from collections.abc import Sequence

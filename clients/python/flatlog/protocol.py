@@ -1,4 +1,4 @@
-"""Byte layouts of the handshake and the client channel, as specified in docs/protocol.md."""
+"""Byte layouts of the handshake and the client channel, as specified in docs/reference/protocol.md."""
 
 import struct
 from enum import IntEnum

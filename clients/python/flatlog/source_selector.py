@@ -1,4 +1,4 @@
-"""Chooses the node that serves a subscription, by the failover rules of docs/stream-protocol.md."""
+"""Chooses the node that serves a subscription, by the failover rules of docs/reference/stream-protocol.md."""
 
 import math
 import os

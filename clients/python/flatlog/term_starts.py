@@ -1,4 +1,4 @@
-"""Compares the histories of two nodes, as specified under "Term starts" in docs/stream-protocol.md."""
+"""Compares the histories of two nodes, as specified under "Term starts" in docs/reference/stream-protocol.md."""
 
 import struct
 from typing import NamedTuple

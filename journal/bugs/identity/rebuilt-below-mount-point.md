@@ -8,7 +8,7 @@ went from 200 to 100.
 **Cause.** Only the marker knew on which directory a replica last ran, and a reboot erases it. The other guard needs an
 entry in `/etc/fstab`.
 
-**Fix.** A persistent [directory record](../../../docs/storage.md#directory-record-fldr) outside the volume holds a hash of
+**Fix.** A persistent [directory record](../../../docs/internals/storage.md#directory-record-fldr) outside the volume holds a hash of
 the directory's salt. It is saved before a rebuild writes anything, when the cluster is known not to need the previous
 directory. A directory with another salt is damaged, so the cluster stops instead of forgetting, and resumes when the
 volumes are unmounted.

@@ -7,7 +7,7 @@ raised its term.
 
 **Cause.** Only entries have a checksum. With `insecure = true`, nothing but the 16 bits of TCP or UDP covered the rest.
 
-**Fix.** Such replicas [add a checksum](../../../docs/peer-protocol.md#checksums) to each batch and datagram. It belongs to the carrier,
+**Fix.** Such replicas [add a checksum](../../../docs/internals/peer-protocol.md#checksums) to each batch and datagram. It belongs to the carrier,
 because frames are merged, split and copied on the way, and an append request has no room for a field that 0.2.0 would ignore.
 The default cluster on loopback, where no link corrupts bytes, sends none.
 

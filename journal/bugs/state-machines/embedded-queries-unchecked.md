@@ -22,7 +22,7 @@ An independent model tester of embedded state machines then showed what it did t
 | Saturation | About 70,000 queries/s | About 315,000/s | |
 | A query whose result differs between voters | `busy` | Served, as by 0.2.0 | No result had a majority. |
 
-The bug needs a program that breaks the [version rule](../../../docs/embedding.md#versions), whereas these outages hit programs that keep it. So the checks were
+The bug needs a program that breaks the [version rule](../../../docs/guide/embedding.md#versions), whereas these outages hit programs that keep it. So the checks were
 removed, and no release has their frames. Another attempt needs flow control per voter, a time limit per poll and fast retransmission. It would
 still not cover an upgrade from 0.2.0, whose followers execute no query.
 

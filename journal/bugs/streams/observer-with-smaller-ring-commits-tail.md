@@ -9,7 +9,7 @@ uncommitted entries was removed, and restarted as an observer with `ring_size_mi
 that evidence, and a replica of 0.2.0 that had not voted left none. On real processes, `tail` still returned 1,004 cancelled commands.
 
 **Fix.** The observer's exemption is deleted. In either role, an entry that does not fit is committed only with a
-[proof](../../../docs/storage.md#commit-index). Otherwise the start fails with "restore the previous ring size". Two new proofs keep the
+[proof](../../../docs/internals/storage.md#commit-index). Otherwise the start fails with "restore the previous ring size". Two new proofs keep the
 observers of earlier versions starting:
 
 - A later entry's `commit_distance` covers the entry. Recovery already read that far ahead, but the ring's owner did not learn of it.

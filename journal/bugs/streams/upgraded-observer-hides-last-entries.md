@@ -5,7 +5,7 @@ the last entries until the observer has a source. `recover` obtains them.
 
 **Cause.** `metadata.observer` has no proof that an observer wrote that batch.
 
-**Fix.** If the last run wrote that batch, its metadata record is the [proof](../../../docs/storage.md#commit-index).
+**Fix.** If the last run wrote that batch, its metadata record is the [proof](../../../docs/internals/storage.md#commit-index).
 
 **Still open** if the last run of the earlier version wrote no batch. That version also sets `kObserverDamagedFlag` in a former replica's
 directory, so trusting the flag alone would [serve uncommitted commands](removed-leader-as-observer-commits-tail.md). The two

@@ -42,7 +42,7 @@ class ProbeQueue {
 };
 
 // A leader's replies whose results the voters with other builds could still outvote. See "Result checks" in
-// docs/consensus.md.
+// docs/internals/consensus.md.
 class HeldReplies {
  public:
   HeldReplies(const Raft& raft, const ReplicatedState& state, Nanoseconds election_timeout_ns, std::size_t capacity,

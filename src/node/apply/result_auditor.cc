@@ -14,7 +14,7 @@ constexpr std::size_t kRingReserveDivisor = 16;
 
 constexpr const char* kConsequence =
     "it keeps replicating the log, but answers no client and saves no snapshot; see \"Diverged results\" in "
-    "docs/runbook.md";
+    "docs/operations/runbook.md";
 
 }  // namespace
 

@@ -9,7 +9,7 @@ namespace flatlog {
 
 // Keeps a replica whose results differ from the cluster's from answering. A leader collects the voters' result
 // checksums and logs the one that a majority has; every replica compares its own with the log, on replay too.
-// docs/consensus.md describes the protocol. No method may be called while a snapshot is being installed.
+// docs/internals/consensus.md describes the protocol. No method may be called while a snapshot is being installed.
 class ResultAuditor {
  public:
   ResultAuditor(const ReplicaView& replica, Raft& raft, const ReplicatedLog& log, const ReplicatedState& state,

@@ -13,7 +13,7 @@ namespace flatlog {
 
 // Carries the frames of one peer connection in datagrams, which cost half as much to send and do not wait behind a lost
 // one. Nothing is retransmitted, because Raft recovers lost frames. The connection carries everything while datagrams
-// are unanswered or often lost. See docs/peer-protocol.md.
+// are unanswered or often lost. See docs/internals/peer-protocol.md.
 class PeerDatagramPath {
  public:
   // `cipher` is null without TLS. `sends_checksums` then puts a checksum in the place of its tag. The paths of one

@@ -14,7 +14,7 @@ namespace flatlog {
 //   refuse.
 // - The entries in flight are limited to what is applied within the allowed delay. Requests above their connection's
 //   share are refused first, and those of a connection far below it never.
-// See docs/architecture.md and journal/overload.md.
+// See docs/internals/architecture.md and journal/overload.md.
 class OverloadController {
  public:
   struct Request {

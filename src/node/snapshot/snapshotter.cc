@@ -83,7 +83,7 @@ void Snapshotter::load_snapshot() {
   if (has_state_of_later_code_) {
     log_message(LogLevel::kWarning,
                 "replica {} continues from a snapshot that a later executable computed, because it found no other; see "
-                "\"Rollbacks\" in docs/embedding.md",
+                "\"Rollbacks\" in docs/guide/embedding.md",
                 replica_.id);
   }
   source_.load_snapshot(*reader);

@@ -1,4 +1,4 @@
-// The arithmetic of clock anchors. docs/consensus.md has the rules.
+// The arithmetic of clock anchors. docs/internals/consensus.md has the rules.
 #pragma once
 
 #include <limits>

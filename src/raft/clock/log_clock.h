@@ -7,7 +7,7 @@
 namespace flatlog {
 
 // What one replica remembers of log time, so that the next leader can continue it: the anchors in its marker page, and
-// for a reboot the lag in its VoteState. docs/consensus.md has the rules.
+// for a reboot the lag in its VoteState. docs/internals/consensus.md has the rules.
 class LogClock {
  public:
   LogClock(const ReplicatedLog& log, RaftHost& host, VoteState& state, const VoteState& saved_state)

@@ -8,7 +8,7 @@
 
 namespace flatlog {
 
-// What an operator asserts about one process. docs/runbook.md has the conditions.
+// What an operator asserts about one process. docs/operations/runbook.md has the conditions.
 enum class Permission : std::uint8_t {
   kCurrentDisk = kCurrentDiskFlag,
   kCurrentDiskAndErasedHosts = kCurrentDiskFlag | kErasedHostsFlag,

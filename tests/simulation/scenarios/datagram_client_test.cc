@@ -1,4 +1,4 @@
-// The client library's side of docs/datagram-protocol.md, against real replicas.
+// The client library's side of docs/reference/datagram-protocol.md, against real replicas.
 #include <gmock/gmock.h>
 
 #include "io/packet.h"

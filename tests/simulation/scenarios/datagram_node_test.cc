@@ -1,4 +1,4 @@
-// The node's side of docs/datagram-protocol.md, against a client that sends exactly the given packets.
+// The node's side of docs/reference/datagram-protocol.md, against a client that sends exactly the given packets.
 #include <gmock/gmock.h>
 
 #include "simulation/raw_datagram_client.h"

@@ -739,7 +739,7 @@ TEST_F(ArchiveTest, KnownIssueArchiveSplitAtAGapNeedsItsGapFile) {
   fs::rename(get_file_path(1), moved_path);
   const bool is_refused =
       testing::Value([&] { read_archive({other_directory, directory}, 51); }, throws_error("precedes a gap"));
-  // The workarounds in docs/backup.md.
+  // The workarounds in docs/operations/backup.md.
   EXPECT_EQ(read_archive({other_directory, directory}, 51, 55), 55);
   EXPECT_EQ(read_archive({directory}, 51), 55);
   fs::rename(moved_path, get_file_path(1));

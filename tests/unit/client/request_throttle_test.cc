@@ -75,7 +75,7 @@ TEST(RequestIntervalTest, CodeIsExactToATenthOfAPercentAndAnyCodeIsValid) {
     EXPECT_LE(decoded_ns, interval_ns);
     EXPECT_GE(decoded_ns, interval_ns - interval_ns / 1000);
   }
-  EXPECT_EQ(decode_request_interval(0x67A1), 1953 << 12);  // The example of docs/protocol.md.
+  EXPECT_EQ(decode_request_interval(0x67A1), 1953 << 12);  // The example of docs/reference/protocol.md.
   EXPECT_EQ(decode_request_interval(UINT16_MAX), kMaxRequestIntervalNs);
 }
 

@@ -103,7 +103,7 @@ TEST(ConfigFileTest, ReferenceListsEveryKeyWithItsDefault) {
   for (const Key<Config>& key : get_cluster_keys()) {
     const std::string value = key.name == "cluster_id" ? "required" : "`" + key.codec.format_value(Config()) + "`";
     const std::string row = "| `" + std::string(key.name) + "` | " + value + " |";
-    EXPECT_NE(reference.str().find(row), std::string::npos) << "docs/configuration.md lacks " << row;
+    EXPECT_NE(reference.str().find(row), std::string::npos) << "docs/reference/configuration.md lacks " << row;
   }
   for (const Key<NodeConfig>& key : get_node_keys()) {
     EXPECT_NE(reference.str().find("| `" + std::string(key.name) + "` |"), std::string::npos) << key.name;

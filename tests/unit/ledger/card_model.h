@@ -1,4 +1,4 @@
-// The card rules of docs/ledger.md, on maps and 128-bit integers.
+// The card rules of docs/guide/ledger.md, on maps and 128-bit integers.
 #pragma once
 
 #include <algorithm>

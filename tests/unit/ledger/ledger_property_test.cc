@@ -13,7 +13,7 @@ using enum ResultCode;
 constexpr std::uint64_t kAccountIdCount = 6;
 constexpr std::uint64_t kHoldIdCount = 60;
 
-// The rules of docs/ledger.md on standard containers.
+// The rules of docs/guide/ledger.md on standard containers.
 class LedgerModel {
  public:
   StateMachineSettings settings;

@@ -6,7 +6,8 @@ import java.util.Objects;
 import java.util.Optional;
 
 /**
- * A card command or query. docs/ledger.md has the rules, and the fields of each operation; the others stay 0. It is
+ * A card command or query. docs/guide/ledger.md has the rules, and the fields of each operation; the others stay 0. It
+ * is
  * mutable and not thread-safe. One instance can encode any number of requests without allocating.
  */
 public final class CardRequest {

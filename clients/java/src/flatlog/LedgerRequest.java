@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.Optional;
 
 /**
- * A command or query of ledger version 2. docs/ledger.md has the rules.
+ * A command or query of ledger version 2. docs/guide/ledger.md has the rules.
  *
  * @param amount in minor units
  * @param timeoutMillis of a hold; 0 selects the cluster's default

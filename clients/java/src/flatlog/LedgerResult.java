@@ -5,7 +5,7 @@ import java.time.Instant;
 import java.util.Optional;
 
 /**
- * The answer to a request of ledger version 2. docs/ledger.md says for which codes the account's amounts are set.
+ * The answer to a request of ledger version 2. docs/guide/ledger.md says for which codes the account's amounts are set.
  *
  * @param hold present for a successful {@link Operation#GET_HOLD}
  */

@@ -1,6 +1,6 @@
 package flatlog;
 
-/** OK, or why the ledger declined a request. See docs/ledger.md. */
+/** OK, or why the ledger declined a request. See docs/guide/ledger.md. */
 public enum ResultCode {
   OK(0),
   MALFORMED_REQUEST(1),
