@@ -65,6 +65,7 @@ build_example() {
 }
 
 check_example() {
+  expect_output '^passed$' "$1" check
   start_cluster prefix/bin/flatlog id_allocator "$1" serve cluster/cluster.toml %i
   expect_output '^1$' "$1" allocate cluster/cluster.toml 100
   expect_output '^101$' "$1" allocate cluster/cluster.toml 5

@@ -2,6 +2,7 @@
 // id of the range, or empty if the command is declined. A query returns the next free id.
 #include <flatlog/client.h>
 #include <flatlog/server.h>
+#include <flatlog/testing.h>
 
 #include <charconv>
 #include <cstring>
@@ -42,11 +43,17 @@ class IdAllocator final : public flatlog::StateMachine {
   std::uint64_t next_id_ = 1;
 };
 
-void run_replica(const std::filesystem::path& config_path, flatlog::ReplicaId id) {
+flatlog::StateMachineType make_type() {
   flatlog::StateMachineType type;
   type.name = "id_allocator";
   type.create = [](const auto& /*options*/, auto& /*memory*/) { return std::make_unique<IdAllocator>(); };
-  flatlog::run_server(config_path, id, type);
+  return type;
+}
+
+std::vector<std::byte> generate_command(std::mt19937_64& random, flatlog::Nanoseconds /*timestamp_ns*/) {
+  const auto count = static_cast<std::uint32_t>(random());
+  const flatlog::Bytes bytes = std::as_bytes(std::span(&count, 1));
+  return {bytes.begin(), bytes.end()};
 }
 
 std::uint64_t allocate_ids(const std::filesystem::path& config_path, std::uint32_t count) {
@@ -72,13 +79,16 @@ std::uint32_t parse_number(std::string_view text) {
 }  // namespace
 
 int main(int argc, char** argv) try {
-  const std::string_view action = argc == 4 ? argv[1] : "";
-  if (action == "serve") {
-    run_replica(argv[2], parse_number(argv[3]));
-  } else if (action == "allocate") {
+  const std::string_view action = argc > 1 ? argv[1] : "";
+  if (action == "serve" && argc == 4) {
+    flatlog::run_server(argv[2], parse_number(argv[3]), make_type());
+  } else if (action == "check" && argc == 2) {
+    flatlog::testing::check_state_machine(make_type(), {generate_command});
+    std::cout << "passed\n";
+  } else if (action == "allocate" && argc == 4) {
     std::cout << allocate_ids(argv[2], parse_number(argv[3])) << '\n';
   } else {
-    throw flatlog::Error("use `serve CONFIG REPLICA_ID` or `allocate CONFIG COUNT`");
+    throw flatlog::Error("use `serve CONFIG REPLICA_ID`, `allocate CONFIG COUNT` or `check`");
   }
   return 0;
 } catch (const std::exception& error) {

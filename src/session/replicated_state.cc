@@ -3,13 +3,13 @@
 #include <fmt/format.h>
 
 #include <exception>
-#include <ranges>
 
 #include "base/bytes.h"
 #include "protocol/state_machine_id.h"
 #include "session/checksum_output.h"
 #include "session/parallel_input.h"
 #include "session/snapshot_buffer.h"
+#include "session/state_machine_options.h"
 
 namespace flatlog {
 namespace {
@@ -19,18 +19,6 @@ constexpr std::uint64_t kBaseStateFormatVersion = 1;
 constexpr std::uint64_t kExtendedStateFormatVersion = 2;
 // Adds the OperatorRecords, and is used only while there are any.
 constexpr std::uint64_t kStateFormatVersion = 3;
-
-StateMachineOptions merge_options(const StateMachineType& type, const StateMachineOptions& options) {
-  StateMachineOptions merged = type.default_options;
-  for (const auto& [key, value] : options) {
-    if (!merged.contains(key)) {
-      throw_error("state machine \"{}\" has no option \"{}\"; its options are: {}", type.name, key,
-                  fmt::join(std::views::keys(type.default_options), ", "));
-    }
-    merged[key] = value;
-  }
-  return merged;
-}
 
 void check_version(const StateMachineType& type, StateMachineVersion version, Index index) {
   if (version >= type.min_version && version <= type.max_version) return;

@@ -1,0 +1,1 @@
+target_link_libraries(flatlog_testing PRIVATE flatlog_allocation_counter)
