@@ -22,9 +22,9 @@ std::vector<ReplicaId> check_no_node_is_hidden(RemoteLog& log, std::span<const N
     return id != 0 && std::ranges::count(answering_nodes, id, &NodeConfig::id) == 0;
   };
   const Nanoseconds deadline_ns =
-      read_monotonic_ns() + (kContactExpiryTimeoutCount * log.get_config().election_timeout_ns);
+      log.get_clock().get_monotonic_ns() + (kContactExpiryTimeoutCount * log.get_config().election_timeout_ns);
   for (;;) {
-    const bool has_timed_out = read_monotonic_ns() >= deadline_ns;
+    const bool has_timed_out = log.get_clock().get_monotonic_ns() >= deadline_ns;
     std::vector<ReplicaId> old_ids;
     std::string contact;
     for (const auto& [id, result] : log.probe_nodes(answering_nodes)) {
