@@ -5,9 +5,8 @@
 #include "base/parallel.h"
 #include "config/config_file.h"
 #include "flatlog/backup.h"
-#include "provision/format_record.h"
+#include "provision/external_files.h"
 #include "provision/format_replica.h"
-#include "provision/restore_intent.h"
 #include "stream/local_state.h"
 #include "stream/restored_index.h"
 
@@ -127,7 +126,7 @@ RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions&
   const Membership membership = config.get_founding_membership();
   const bool is_complete =
       ids.size() == membership.member_count || std::ranges::all_of(membership.get_members(), [&](const Member& member) {
-        return fs::exists(get_format_record_path(config_path, config.cluster_id, member.id));
+        return fs::exists(ExternalFiles(config_path, config.cluster_id, member.id).format_record);
       });
   if (is_complete) remove_restore_intent(config_path);
   return result;

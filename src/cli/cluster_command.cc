@@ -11,7 +11,7 @@
 #include "cli/standard_output.h"
 #include "disk/linux_disk.h"
 #include "os/stop_signals.h"
-#include "provision/format_record.h"
+#include "provision/external_files.h"
 #include "provision/local_cluster.h"
 
 namespace flatlog {
@@ -38,7 +38,7 @@ std::vector<ReplicaId> find_replicas_to_format(const std::filesystem::path& conf
   std::vector<ReplicaId> ids;
   for (const NodeConfig& node : config.nodes) {
     if (has_joined_an_election(node)) return {};
-    if (std::filesystem::exists(get_format_record_path(config_path, config.cluster_id, node.id))) continue;
+    if (std::filesystem::exists(ExternalFiles(config_path, config.cluster_id, node.id).format_record)) continue;
     if (!node.is_observer && node.is_founding_member && !is_formatted(node)) ids.push_back(node.id);
   }
   return ids;

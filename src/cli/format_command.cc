@@ -7,9 +7,8 @@
 #include "cli/common_options.h"
 #include "cli/data_directory.h"
 #include "provision/directory_location.h"
-#include "provision/format_record.h"
+#include "provision/external_files.h"
 #include "provision/format_replica.h"
-#include "provision/restore_intent.h"
 #include "tls/certificates.h"
 
 namespace flatlog {

@@ -17,8 +17,9 @@
 #include "operations/cluster_seal.h"
 #include "operations/lost_majority.h"
 #include "os/mount_table.h"
+#include "os/private_directory.h"
+#include "provision/external_files.h"
 #include "provision/peak_sizing.h"
-#include "provision/restore_intent.h"
 #include "stream/local_state.h"
 
 namespace flatlog {

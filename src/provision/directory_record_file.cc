@@ -1,31 +1,16 @@
 #include "provision/directory_record_file.h"
 
 #include <array>
-#include <cstdlib>
 #include <utility>
 
 #include "base/logging.h"
 #include "disk/volatile_storage.h"
 #include "os/small_file.h"
 #include "provision/directory_location.h"
+#include "provision/external_files.h"
 
 namespace flatlog {
 namespace {
-
-constexpr const char* kStateDirectoryVariable = "FLATLOG_STATE_DIRECTORY";
-// The package's directory is often the mount point of the data volume, so its unit sets the variable to the second.
-constexpr const char* kPackageDirectory = "/var/lib/flatlog";
-constexpr const char* kPackageStateDirectory = "/var/lib/flatlog-state";
-
-std::filesystem::path get_state_directory(const std::filesystem::path& config_path) {
-  const char* variable = secure_getenv(kStateDirectoryVariable);
-  if (variable != nullptr && *variable != '\0') return std::filesystem::absolute(variable);
-  const std::filesystem::path directory = std::filesystem::absolute(config_path).parent_path();
-  std::error_code error;
-  const bool is_packaged = std::filesystem::equivalent(directory, kPackageDirectory, error) &&
-                           std::filesystem::is_directory(kPackageStateDirectory, error);
-  return is_packaged ? kPackageStateDirectory : directory;
-}
 
 // Version 0.3 reads and writes only the first record.
 using RecordBytes = std::array<std::byte, sizeof(DirectoryRecord) + sizeof(LocationRecord)>;
@@ -99,17 +84,12 @@ class DirectoryRecordFile final : public DirectoryRecordStore {
 
 }  // namespace
 
-std::filesystem::path get_directory_record_path(const std::filesystem::path& config_path, ClusterId cluster_id,
-                                                ReplicaId id) {
-  return get_state_directory(config_path) / fmt::format(".directory-{}-{}", cluster_id, id);
-}
-
 std::unique_ptr<DirectoryRecordStore> open_directory_record_file(
     const std::filesystem::path& config_path, const Config& config, ReplicaId id,
     const std::filesystem::path& rebuild_record_directory) {
   const NodeConfig& node = config.get_node(id);
   if (node.is_observer) return nullptr;
-  return std::make_unique<DirectoryRecordFile>(get_directory_record_path(config_path, config.cluster_id, id),
+  return std::make_unique<DirectoryRecordFile>(ExternalFiles(config_path, config.cluster_id, id).directory_record,
                                                RebuildRecordFiles(rebuild_record_directory, config, node),
                                                DirectoryLocation(config_path, config, node));
 }

@@ -4,11 +4,8 @@
 
 #include "disk/linux_disk.h"
 #include "node/replica.h"
-#include "provision/directory_record_file.h"
-#include "provision/format_note.h"
-#include "provision/format_record.h"
-#include "provision/membership_record_file.h"
-#include "provision/removal_record.h"
+#include "provision/external_files.h"
+#include "provision/format_marker_file.h"
 #include "storage/identity/marker.h"
 
 namespace flatlog {
@@ -20,21 +17,20 @@ void check_replica_is_new(const std::filesystem::path& config_path, const Config
     throw_error("replica {} has already run on this host ({} exists); {}", id, marker_path.string(),
                 kUsedReplicaRemedy);
   }
-  for (const auto get_path : {get_directory_record_path, get_membership_record_path}) {
-    if (const auto path = get_path(config_path, config.cluster_id, id); std::filesystem::exists(path)) {
-      throw_error("replica {} has already run ({} exists); {}", id, path.string(), kUsedReplicaRemedy);
-    }
+  const ExternalFiles files(config_path, config.cluster_id, id);
+  for (const std::filesystem::path& path : {files.directory_record, files.membership_record}) {
+    if (!std::filesystem::exists(path)) continue;
+    throw_error("replica {} has already run ({} exists); {}", id, path.string(), kUsedReplicaRemedy);
   }
-  if (const RemovalRecord record(config_path, config.cluster_id, id); std::filesystem::exists(record.get_path())) {
+  if (std::filesystem::exists(files.removal_record)) {
     throw_error("replica {} was removed from this cluster ({} exists); create a new cluster with `flatlog init`", id,
-                record.get_path().string());
+                files.removal_record.string());
   }
-  const std::filesystem::path record_path = get_format_record_path(config_path, config.cluster_id, id);
-  if (std::filesystem::exists(record_path)) {
+  if (std::filesystem::exists(files.format_record)) {
     throw_error(
         "replica {} was already formatted or restored ({} exists); mount its volume, or, {}. Delete that file only if "
         "the cluster has never served",
-        id, record_path.string(), kUsedReplicaRemedy);
+        id, files.format_record.string(), kUsedReplicaRemedy);
   }
   for (const NodeConfig& node : config.nodes) {
     if (node.is_observer || node.is_founding_member) continue;
@@ -59,7 +55,7 @@ void format_replica(const Config& config, ReplicaId id, const std::optional<Init
   if (snapshot) storage_options.transfer_size_bytes = std::max(storage_options.transfer_size_bytes, kMebibyte);
   format_storage(storage_options, *log_disk, snapshot_disk ? *snapshot_disk : *log_disk,
                  config.get_founding_membership(), snapshot);
-  save_format_note(config, id);
+  save_format_marker_file(config, id);
 }
 
 }  // namespace flatlog

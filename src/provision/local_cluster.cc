@@ -13,7 +13,7 @@
 #include "base/check.h"
 #include "config/config_file.h"
 #include "disk/linux_disk.h"
-#include "provision/format_note.h"
+#include "provision/format_marker_file.h"
 #include "provision/rebuild_record_files.h"
 
 namespace flatlog {
@@ -128,7 +128,7 @@ void LocalCluster::wipe_node(ReplicaId id) {
 void LocalCluster::remove_marker(ReplicaId id) {
   CHECK(!is_running(id));
   std::filesystem::remove(get_marker_path(config_.marker_directory, config_.cluster_id, id));
-  for (const std::filesystem::path& path : get_format_note_paths(config_, id)) std::filesystem::remove(path);
+  for (const std::filesystem::path& path : get_format_marker_paths(config_, id)) std::filesystem::remove(path);
 }
 
 void LocalCluster::remove_data() {

@@ -21,11 +21,9 @@
 #include "os/linux_host_identity.h"
 #include "os/stop_signals.h"
 #include "os/thread_stall.h"
+#include "provision/consensus_records.h"
 #include "provision/directory_record_file.h"
-#include "provision/format_note.h"
-#include "provision/membership_record_file.h"
-#include "provision/removal_record.h"
-#include "provision/seal_record.h"
+#include "provision/format_marker_file.h"
 #include "runtime/cpu_claim.h"
 #include "runtime/host_status.h"
 #include "runtime/log_queue.h"
@@ -132,13 +130,9 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   network_options.max_connection_count = descriptor_limit - config.segment_count - kNonConnectionDescriptorCount;
   const std::unique_ptr<Network> network = create_linux_network(network_options);
   const std::unique_ptr<MarkerPage> marker = open_marker_page(config.marker_directory, config.cluster_id, id);
-  take_format_note(config_path, config, id, *marker);
+  take_format_marker_file(config_path, config, id, *marker);
   const std::unique_ptr<DirectoryRecordStore> record_store = open_directory_record_file(config_path, config, id);
-  RemovalRecord removal_record(config_path, config.cluster_id, id);
-  tasks.latches.is_removed = removal_record.load_record();
-  MembershipRecordFile membership_file(config_path, config, id);
-  tasks.saved_membership_record.store(membership_file.get_saved_record());
-  SealRecord seal_record(config_path, config.cluster_id, id, tasks.seal);
+  ConsensusRecords records(ExternalFiles(config_path, config.cluster_id, id), config, id, tasks);
   log_environment(node, cpu_map);
 
   LinuxClock clock;
@@ -170,7 +164,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   commit_arena(arena, FrameSender::compute_max_heap_bytes(config), replica.get_max_image_bytes());
   replica.recover();
   set_parallel_cpus({});
-  membership_file.check_last_index(replica.get_status().last_index);
+  records.check_last_index(replica.get_status().last_index);
   startup_signal_thread = {};
 
   populate_code_pages();
@@ -184,11 +178,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
     }
     if (signals.wait_for_signal(kExitCheckIntervalNs)) replica.request_shutdown();
     replica.enforce_revocations();
-    seal_record.save_generation(clock.get_monotonic_ns());
-    if (tasks.latches.is_removed) removal_record.save_record(clock.get_monotonic_ns());
-    if (membership_file.save_record(published->membership_record.load(), clock.get_monotonic_ns())) {
-      tasks.saved_membership_record.store(membership_file.get_saved_record());
-    }
+    records.save_changes(published->membership_record.load(), clock.get_monotonic_ns());
   }
   log_message(LogLevel::kInfo, "replica {} exits", id);
 }

@@ -16,7 +16,6 @@ inline constexpr std::uint32_t kIdentityMagic = 0x44494c46;  // "FLID"
 inline constexpr std::uint32_t kMetadataMagic = 0x444d4c46;  // "FLMD"
 inline constexpr std::uint32_t kBatchMagic = 0x41424c46;     // "FLBA"
 inline constexpr std::uint32_t kSnapshotMagic = 0x4e534c46;  // "FLSN"
-inline constexpr std::uint32_t kRestoreMagic = 0x53524c46;   // "FLRS"
 inline constexpr std::size_t kMinBlockSizeBytes = 512;
 
 // segment sequence number * segment_size_bytes + offset. Batches leave no gaps between positions.
@@ -40,14 +39,6 @@ struct DirectoryIdentity {
   std::uint64_t segment_size_bytes = 0;
   std::uint64_t salt = 0;  // Seeds record checksums, so that a client's payload cannot imitate a batch header.
   Membership founding_membership;
-};
-
-// Exists only in a directory that a restore created, and never changes.
-struct RestoreRecord {
-  static constexpr std::uint32_t kMagic = kRestoreMagic;
-
-  RecordPrefix prefix;
-  EntryId restored_id;  // The last_id of the initial snapshot.
 };
 
 struct MetadataRecord {

@@ -6,13 +6,10 @@
 
 #include "base/progress_log.h"
 #include "protocol/incarnation_table.h"
-#include "storage/files.h"
-#include "storage/identity/archive_record.h"
 #include "storage/identity/directory.h"
 #include "storage/identity/directory_verdict.h"
-#include "storage/identity/host_record.h"
-#include "storage/identity/observer_record.h"
-#include "storage/identity/ring_record.h"
+#include "storage/identity/run_recorder.h"
+#include "storage/identity/side_records.h"
 #include "storage/log/salvage_reader.h"
 #include "storage/log/segment_log_reader.h"
 #include "storage/log/segment_log_writer.h"
@@ -32,16 +29,12 @@ struct Directory {
   SegmentSet segments;
 };
 
-constexpr std::array kRecordFileNames = {kHostFileName,    kStartFileName,    kRingFileName,
-                                         kMinRingFileName, kObserverFileName, kArchiveFileName};
-
 class DirectoryStorage final : public Storage {
  public:
   DirectoryStorage(const StorageOptions& options, const StorageDevices& devices, const EntryRing& ring, Arena& arena)
       : options_(options),
         devices_(devices),
         ring_size_bytes_(ring.get_capacity_bytes()),
-        host_file_(devices.log_disk, devices.host),
         snapshots_(options, devices.snapshot_disk, &log_state_.statistics),
         writer_(options, devices, ring, snapshots_, log_state_, arena) {}
 
@@ -51,8 +44,8 @@ class DirectoryStorage final : public Storage {
     directory_ = std::make_unique<Directory>(options_, devices_);
     const MetadataFile& metadata = directory_->metadata;
     recovered_identity_ = metadata.get_identity();
-    archive_report_ = read_record_file<ArchiveRecord>(kArchiveFileName).report;
-    min_ring_size_bytes_ = read_record_file<MinRingRecord>(kMinRingFileName).ring_size_bytes;
+    archive_report_ = read_record<ArchiveRecord>().report;
+    min_ring_size_bytes_ = read_record<MinRingRecord>().ring_size_bytes;
     snapshots_.load_headers();
     const LogScan scan = metadata.has_file() ? replay_directory(target) : LogScan{};
     const std::optional<MarkerState> marker = Marker(devices_.marker).load_state();
@@ -62,26 +55,30 @@ class DirectoryStorage final : public Storage {
     state_ = verdict.is_marker_current ? marker->recovery_state : RecoveryState::kUnverified;
     // An observer never rejoins, so it is damaged for consensus even if its directory is intact.
     if (!damage.empty() || options_.is_observer) state_ = RecoveryState::kDamaged;
-    record_ = make_start_record(scan);
-    start_last_index_ = scan.last_batch.last_index;
+    MetadataRecord record = make_start_record(scan);
     if (!verdict.is_marker_current) {
-      const std::uint64_t previous_id = damage.empty() && is_on_last_host() ? record_.incarnation_id : 0;
-      record_.incarnation_id = make_incarnation_id(derive_random_id(options_, record_.write_generation), previous_id);
+      const std::uint64_t previous_id = damage.empty() && is_on_last_host() ? record.incarnation_id : 0;
+      record.incarnation_id = make_incarnation_id(derive_random_id(options_, record.write_generation), previous_id);
     }
+    RunDescription run{.start_record = record, .last_index = scan.last_batch.last_index};
+    // The omitted entries stay on disk until a batch cancels them, and a RingRecord would prove their commit.
+    if (!has_omitted_entries_) run.ring_size_bytes = ring_size_bytes_;
+    if (options_.is_observer) run.observer_committed_id = committed_id_;
+    recorder_ = std::make_unique<RunRecorder>(devices_, directory_->metadata, run);
 
     directory_->segments.check_free_space();
     directory_->segments.retain_segments(scan.first_sequence, scan.end_sequence);
-    writer_.open_log(directory_->segments, scan.last_batch, scan.last_id.index, record_.log_start_index);
+    writer_.open_log(directory_->segments, scan.last_batch, scan.last_id.index, record.log_start_index);
     writer_.get_file_monitor().set_segment_tails(directory_->segments, scan.segment_tails);
     if (damage.empty()) {
       start_writing();
     } else {
       log_damage(damage, scan);
     }
-    return {{record_.term, record_.voted_for, record_.log_start_index, state_, {}, 0, metadata.get_clock_lag_ns()},
-            record_.incarnation_id,
+    return {{record.term, record.voted_for, record.log_start_index, state_, {}, 0, metadata.get_clock_lag_ns()},
+            record.incarnation_id,
             metadata.get_identity().founding_membership,
-            read_restored_id(devices_.log_disk, metadata.get_identity()),
+            read_record<RestoreRecord>().restored_id,
             FormatMarker(devices_.marker).load_state().has_value(),
             min_ring_size_bytes_ != 0 ? min_ring_size_bytes_ : previous_ring_size_bytes_,
             committed_id_.index};
@@ -92,7 +89,7 @@ class DirectoryStorage final : public Storage {
   [[nodiscard]] bool is_creating_log() const override { return has_cleared_snapshots_ && is_read_only(); }
 
   void begin_repair(bool is_new_member) override {
-    CHECK(is_read_only() && record_.is_damaged != 0);
+    CHECK(is_read_only() && state_ == RecoveryState::kDamaged);
     check_directory_path(devices_.log_disk);
     check_directory_path(devices_.snapshot_disk);
     DirectoryRecordStore* record_store = replaces_directory_ ? devices_.directory_record_store : nullptr;
@@ -101,14 +98,10 @@ class DirectoryStorage final : public Storage {
     if (metadata.has_file()) {
       // The flag is durable before the repair removes the evidence.
       MetadataRecord flagged_record = metadata.get_record();
-      flagged_record.is_damaged = record_.is_damaged;
+      flagged_record.is_damaged = get_damaged_flag(options_, state_);
       metadata.save_record(flagged_record);
     }
-    // From here on, the directory that this one replaces counts as damaged if it returns.
-    if (record_store != nullptr) {
-      record_store->save_rebuilt_salt_hash(compute_salt_hash(metadata.get_identity()));
-      save_directory_record();
-    }
+    if (record_store != nullptr) recorder_->record_rebuild();
     // A directory counts as damaged until it has a metadata file.
     if (!metadata.has_file()) {
       snapshots_.clear_slots();
@@ -120,17 +113,10 @@ class DirectoryStorage final : public Storage {
   [[nodiscard]] std::string find_deleted_file() override {
     std::string path = writer_.get_file_monitor().check_all_files(snapshots_.get_newest_info().last_id.index);
     // The path may now have a copy that lacks what was acknowledged since it was made, and a reboot erases the marker.
-    recorded_position_ = path.empty() ? 0 : log_state_.durable_tail.load().end_position;
-    if (!has_all_records_ && path.empty()) {
-      has_all_records_ = try_save_record([&] {
-        save_start_record();
-        save_host_and_ring_records();
-        save_observer_record();
-      });
-    }
-    if (has_all_records_ && path.empty()) repair_host_record();
+    const LogPosition position = path.empty() ? 0 : log_state_.durable_tail.load().end_position;
+    if (path.empty()) recorder_->repair_side_files(writer_.get_file_monitor().take_host_file_event());
     // A deployment of the configuration's directory can also remove or revert the record.
-    refresh_directory_record();
+    recorder_->refresh_directory_record(position);
     return path.empty() ? snapshots_.find_deleted_file() : path;
   }
 
@@ -156,35 +142,25 @@ class DirectoryStorage final : public Storage {
 
   [[nodiscard]] ArchiveReport get_recovered_archive_report() const override { return archive_report_; }
 
-  void save_archive_report(const ArchiveReport& report) override {
-    check_directory_path(devices_.log_disk);
-    save_record_file(kArchiveFileName, ArchiveRecord{.report = report});
-  }
+  void save_archive_report(const ArchiveReport& report) override { save_record(ArchiveRecord{.report = report}); }
 
   void save_min_ring_size(std::size_t size_bytes) override {
     // Without a MinRingRecord, the next start takes the size from the RingRecord. Equal rings need no write.
     if (size_bytes == (min_ring_size_bytes_ != 0 ? min_ring_size_bytes_ : ring_size_bytes_)) return;
-    check_directory_path(devices_.log_disk);
-    save_record_file(kMinRingFileName, MinRingRecord{.ring_size_bytes = size_bytes});
+    save_record(MinRingRecord{.ring_size_bytes = size_bytes});
     min_ring_size_bytes_ = size_bytes;
   }
 
  private:
   template <typename Record>
-  void save_record_file(const char* name, const Record& record) {
-    Disk& disk = devices_.log_disk;
-    write_record(*disk.open_file(name), 0, get_slot_size_bytes(disk), record, directory_->metadata.get_identity().salt);
-    disk.sync_directory();
+  void save_record(const Record& record) {
+    check_directory_path(devices_.log_disk);
+    save_side_record(devices_.log_disk, recovered_identity_, record);
   }
 
-  // Returns zeros if the file has no valid record.
   template <typename Record>
-  [[nodiscard]] Record read_record_file(const char* name) const {
-    const std::unique_ptr<File> file = open_existing_file(devices_.log_disk, name);
-    if (file == nullptr) return {};
-    const AlignedBuffer buffer(get_slot_size_bytes(devices_.log_disk));
-    const std::uint64_t salt = directory_->metadata.get_identity().salt;
-    return decode_record<Record>(buffer.read_file(*file, 0), salt).value_or(Record());
+  [[nodiscard]] Record read_record() const {
+    return read_side_record<Record>(devices_.log_disk, recovered_identity_);
   }
 
   [[nodiscard]] DirectoryVerdict assess_scan(const LogScan& scan) const {
@@ -220,11 +196,9 @@ class DirectoryStorage final : public Storage {
     snapshots_.sync_files();
     segments.sync_files();
     directory_->metadata.get_file().sync_data();
-    for (const std::string& name : devices_.log_disk.list_files()) {
-      if (std::ranges::count(kRecordFileNames, name) > 0) devices_.log_disk.open_file(name)->sync_data();
-    }
+    sync_side_files(devices_.log_disk);
 
-    if (const auto ring = read_record_file<RingRecord>(kRingFileName);
+    if (const auto ring = read_record<RingRecord>();
         ring.ring_size_bytes != 0 && ring.write_generation == directory_->metadata.get_record().write_generation) {
       previous_ring_size_bytes_ = ring.ring_size_bytes;
     }
@@ -271,7 +245,7 @@ class DirectoryStorage final : public Storage {
 
   // kObserverDamagedFlag proves nothing about earlier generations, which may be a replica's.
   [[nodiscard]] bool is_last_entry_from_observer(const LogScan& scan) const {
-    const auto record = read_record_file<ObserverRecord>(kObserverFileName);
+    const auto record = read_record<ObserverRecord>();
     if (scan.last_id.term == record.committed_id.term && scan.last_id.index < record.committed_id.index) return true;
     const MetadataFile& metadata = directory_->metadata;
     const std::uint64_t generation = scan.last_batch.write_generation;
@@ -280,39 +254,6 @@ class DirectoryStorage final : public Storage {
         (generation == metadata.get_record().write_generation && metadata.is_observer_generation());
     return scan.last_id == record.committed_id ||
            (is_observer_batch && scan.last_batch.last_index == scan.last_id.index);
-  }
-
-  void save_directory_record() {
-    DirectoryRecordStore* store = devices_.directory_record_store;
-    if (store == nullptr) return;
-    const DirectoryRecord record{.salt_hash = compute_salt_hash(directory_->metadata.get_identity()),
-                                 .directory_hash = store->get_directory_hash(),
-                                 .write_generation = record_.write_generation,
-                                 .log_position = recorded_position_};
-    const std::optional<DirectoryRecord> saved_record = store->load_record();
-    const auto get_body = [](const DirectoryRecord& value) { return view_bytes(value).subspan(sizeof(RecordPrefix)); };
-    if (!saved_record || !std::ranges::equal(get_body(*saved_record), get_body(record))) store->save_record(record);
-  }
-
-  // Precedes the new write generation, so that the directory record accepts the directory after a crash at any point.
-  void save_start_record() {
-    DirectoryRecordStore* store = devices_.directory_record_store;
-    if (store == nullptr) return;
-    save_record_file(
-        kStartFileName,
-        StartRecord{.write_generation = record_.write_generation,
-                    .recorded_generation = store->load_record().value_or(DirectoryRecord{}).write_generation,
-                    .rebuild_id = store->load_rebuild_record().value_or(RebuildRecord{}).id,
-                    .last_index = start_last_index_});
-  }
-
-  // For a directory that the saved record, if there is one, already accepts.
-  void refresh_directory_record() {
-    try {
-      save_directory_record();
-    } catch (const Error& error) {
-      if (!std::exchange(has_refresh_failed_, true)) log_message(LogLevel::kWarning, "{}", error.what());
-    }
   }
 
   void log_damage(const std::string& damage, const LogScan& scan) const {
@@ -341,42 +282,8 @@ class DirectoryStorage final : public Storage {
   }
 
   [[nodiscard]] bool is_on_last_host() const {
-    const auto last_host = host_file_.read_host(directory_->metadata);
+    const auto last_host = HostRecordFile(devices_.log_disk, devices_.host).read_host(directory_->metadata);
     return last_host && last_host->is_same_host(devices_.host);
-  }
-
-  void save_host_identity() { host_file_.save_host(directory_->metadata); }
-
-  void repair_host_record() {
-    host_file_.repair_file(directory_->metadata, writer_.get_file_monitor().take_host_file_event());
-  }
-
-  void save_host_and_ring_records() {
-    save_host_identity();
-    // The omitted entries stay on disk until a batch cancels them, and this record would prove a commit.
-    if (has_omitted_entries_) return;
-    save_record_file(kRingFileName,
-                     RingRecord{.write_generation = record_.write_generation, .ring_size_bytes = ring_size_bytes_});
-  }
-
-  void save_observer_record() {
-    if (!options_.is_observer) return;
-    save_record_file(kObserverFileName,
-                     ObserverRecord{.write_generation = record_.write_generation, .committed_id = committed_id_});
-  }
-
-  // For the files that a version before 0.3 does not create. Without them, the next start takes the directory for one
-  // of that version. Returns false if the volume is full.
-  bool try_save_record(const std::function<void()>& save_record) {
-    try {
-      save_record();
-      return true;
-    } catch (const DiskFull& error) {
-      if (!std::exchange(has_logged_full_volume_, true)) {
-        log_message(LogLevel::kWarning, "{}; the node runs without that file until there is space", error.what());
-      }
-      return false;
-    }
   }
 
   void start_writing() {
@@ -389,16 +296,7 @@ class DirectoryStorage final : public Storage {
     } else {
       metadata.create_file(devices_.log_disk);
     }
-    const bool has_start_record = try_save_record([&] {
-      save_start_record();
-      save_observer_record();
-    });
-    metadata.save_record(record_);
-    // In this order, a crash cannot leave the previous host's location id with this host's record.
-    has_all_records_ = try_save_record([&] { save_host_and_ring_records(); }) && has_start_record;
-    // Another host's record would hide a move back to that host.
-    if (!has_all_records_ && host_file_.read_host(metadata)) save_host_identity();
-    refresh_directory_record();
+    recorder_->record_start();
     writer_.start_writing(metadata, state_);
   }
 
@@ -408,20 +306,14 @@ class DirectoryStorage final : public Storage {
   std::size_t previous_ring_size_bytes_ = 0;  // Of the recovered RingRecord, or 0.
   std::size_t min_ring_size_bytes_ = 0;       // Of the saved MinRingRecord, or 0.
   std::unique_ptr<Directory> directory_;
+  std::unique_ptr<RunRecorder> recorder_;
   DirectoryIdentity recovered_identity_;  // A copy, for threads that run beside begin_repair.
   ArchiveReport archive_report_;
   RecoveryState state_ = RecoveryState::kDamaged;  // At startup.
-  MetadataRecord record_;                          // The one that start_writing saves.
-  Index start_last_index_ = 0;                     // StartRecord::last_index.
   EntryId committed_id_;                           // ObserverRecord::committed_id.
   bool replaces_directory_ = false;
   std::atomic<bool> has_cleared_snapshots_ = false;
   bool has_omitted_entries_ = false;  // The replay ended before the log, because the ring was full.
-  bool has_all_records_ = true;       // False while the volume has no space for one of those of start_writing.
-  bool has_logged_full_volume_ = false;
-  bool has_refresh_failed_ = false;
-  LogPosition recorded_position_ = 0;  // DirectoryRecord::log_position.
-  HostRecordFile host_file_;
   LogState log_state_;
   SnapshotSlots snapshots_;
   SegmentLogWriter writer_;

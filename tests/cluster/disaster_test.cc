@@ -8,8 +8,8 @@
 #include "cluster/test_cluster.h"
 #include "flatlog/audit.h"
 #include "flatlog/subscriber.h"
-#include "provision/membership_record_file.h"
-#include "storage/identity/archive_record.h"
+#include "provision/external_files.h"
+#include "storage/identity/side_records.h"
 #include "stream/restored_index.h"
 
 namespace flatlog::cluster_test {
@@ -264,7 +264,7 @@ TEST(DisasterTest, ArchiveGapIsReportedAcrossRestartsUntilItsFileIsDeleted) {
   };
   wait_until("the warning", has_warning);
   wait_until("the saved report", [&] {
-    const std::string record = read_file(cluster.get_node(1).data_directory / kArchiveFileName);
+    const std::string record = read_file(cluster.get_node(1).data_directory / ArchiveRecord::kFileName);
     return !record.empty() && load_struct<ArchiveRecord>(std::as_bytes(std::span(record))).report.gap_index != 0;
   });
   archiver.reset();
@@ -318,7 +318,7 @@ TEST(DisasterTest, ArchiverFailsIfTheClusterWasRolledBack) {
   std::filesystem::copy(old_copy, data_directory, recursive | overwrite_existing);
   // The record of fix-membership may have been saved after the copy, and would then prevent the election.
   std::filesystem::remove(
-      get_membership_record_path(cluster.get_config_path(), cluster.get_nodes().get_config().cluster_id, 1));
+      ExternalFiles(cluster.get_config_path(), cluster.get_nodes().get_config().cluster_id, 1).membership_record);
   cluster.get_nodes().start_node(1);
   cluster.wait_for_leader();
   const Arguments arguments = {"archive", "--directory", archive, "--allow-gap"};

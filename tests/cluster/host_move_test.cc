@@ -6,7 +6,7 @@
 #include "cluster/test_cluster.h"
 #include "config/config_file.h"
 #include "disk/linux_disk.h"
-#include "provision/format_note.h"
+#include "provision/format_marker_file.h"
 
 namespace flatlog::cluster_test {
 namespace {
@@ -109,7 +109,7 @@ TEST(FormatGuardTest, FormatLeavesTheMarkerToServe) {
   EXPECT_FALSE(std::filesystem::exists(get_marker_path(config.marker_directory, config.cluster_id, 1)));
   cluster.get_nodes().start_nodes();
   EXPECT_EQ(cluster.wait_for_leader(), 1);
-  EXPECT_FALSE(std::filesystem::exists(get_format_note_paths(config, 1)[0]));
+  EXPECT_FALSE(std::filesystem::exists(get_format_marker_paths(config, 1)[0]));
 }
 
 TEST(FormatGuardTest, FormatLeavesTheMarkerDirectoryToServe) {
@@ -120,7 +120,7 @@ TEST(FormatGuardTest, FormatLeavesTheMarkerDirectoryToServe) {
   EXPECT_FALSE(std::filesystem::exists(marker_directory));
   cluster.get_nodes().start_nodes();
   EXPECT_EQ(cluster.wait_for_leader(), 1);
-  EXPECT_FALSE(std::filesystem::exists(get_format_note_paths(cluster.get_nodes().get_config(), 1)[1]));
+  EXPECT_FALSE(std::filesystem::exists(get_format_marker_paths(cluster.get_nodes().get_config(), 1)[1]));
 }
 
 TEST(FormatGuardTest, SecondRestoreIsRefused) {

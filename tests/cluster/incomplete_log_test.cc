@@ -9,7 +9,7 @@
 #include "cluster/deposit_load.h"
 #include "cluster/survivors.h"
 #include "config/config_file.h"
-#include "provision/restore_intent.h"
+#include "provision/external_files.h"
 #include "storage/disk_format.h"
 
 namespace flatlog::cluster_test {

@@ -6,7 +6,7 @@
 #include "cluster/deposit_load.h"
 #include "cluster/test_cluster.h"
 #include "config/config_file.h"
-#include "provision/directory_record_file.h"
+#include "provision/external_files.h"
 
 namespace flatlog::cluster_test {
 namespace {
@@ -93,7 +93,7 @@ TEST(DirectoryRecordTest, VolumesThatReturnAfterARebuildOfAllReplicasAreDamaged)
   const ClusterId cluster_id = load_config(cluster.get_config_path()).cluster_id;
   for (ReplicaId id = 1; id <= kReplicaCount; ++id) {
     cluster.reboot_node(id);
-    ASSERT_TRUE(std::filesystem::remove(get_directory_record_path(cluster.get_config_path(), cluster_id, id)));
+    ASSERT_TRUE(std::filesystem::remove(ExternalFiles(cluster.get_config_path(), cluster_id, id).directory_record));
     cluster.get_nodes().start_node(id);
     wait_until("the damaged state",
                [&] { return cluster.get_node_status(id).value("recovery_state", Json()) == "damaged"; });
@@ -137,7 +137,7 @@ TEST_F(UnmountedVolumeTest, ReplicaIsRebuiltBelowItOnlyAfterTheMark) {
   for (const char* reason : {"another volume", "does not show where"}) {
     EXPECT_THAT(run_flatlog({"serve", "--config", cluster_.get_config_path(), "--replica", "1"}), FailsWith(reason));
     EXPECT_TRUE(std::filesystem::is_empty(get_path("mount", 1) / "data"));
-    std::filesystem::remove(get_directory_record_path(cluster_.get_config_path(), cluster_id, 1));
+    std::filesystem::remove(ExternalFiles(cluster_.get_config_path(), cluster_id, 1).directory_record);
   }
   ASSERT_THAT(cluster_.run_command({"format", "--join", "--replica", "1"}), Succeeds());
   cluster_.get_nodes().start_node(1);
@@ -155,7 +155,7 @@ TEST_F(UnmountedVolumeTest, OnlyTheFirstDirectoryOfANewMemberNeedsNoMark) {
   cluster_.reboot_node(4);
   std::filesystem::remove_all(get_path("mount", 4));
   const ClusterId cluster_id = load_config(cluster_.get_config_path()).cluster_id;
-  ASSERT_TRUE(std::filesystem::remove(get_directory_record_path(cluster_.get_config_path(), cluster_id, 4)));
+  ASSERT_TRUE(std::filesystem::remove(ExternalFiles(cluster_.get_config_path(), cluster_id, 4).directory_record));
   EXPECT_THAT(run_flatlog({"serve", "--config", cluster_.get_config_path(), "--replica", "4"}),
               FailsWith("does not show where"));
 }

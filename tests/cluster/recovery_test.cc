@@ -2,8 +2,7 @@
 
 #include "cluster/deposit_load.h"
 #include "cluster/test_cluster.h"
-#include "provision/directory_record_file.h"
-#include "provision/format_record.h"
+#include "provision/external_files.h"
 
 namespace flatlog::cluster_test {
 namespace {
@@ -75,9 +74,9 @@ TEST(RecoveryTest, WipedMemberCannotBeFormatted) {
   EXPECT_THAT(cluster.run_command({"format", "--replica", "1"}), FailsWith("has already run on this host"));
   cluster.get_nodes().remove_marker(1);
   const ClusterId cluster_id = cluster.get_nodes().get_config().cluster_id;
-  std::filesystem::remove(get_format_record_path(cluster.get_config_path(), cluster_id, 1));
+  std::filesystem::remove(ExternalFiles(cluster.get_config_path(), cluster_id, 1).format_record);
   EXPECT_THAT(cluster.run_command({"format", "--replica", "1"}), FailsWith(".directory-"));
-  std::filesystem::remove(get_directory_record_path(cluster.get_config_path(), cluster_id, 1));
+  std::filesystem::remove(ExternalFiles(cluster.get_config_path(), cluster_id, 1).directory_record);
   EXPECT_THAT(cluster.run_command({"format", "--replica", "1"}), FailsWith("belongs to a running cluster"));
   EXPECT_FALSE(std::filesystem::exists(cluster.get_node(1).data_directory));
 }

@@ -5,8 +5,7 @@
 #include "cluster/test_cluster.h"
 #include "net/linux_network.h"
 #include "os/linux_clock.h"
-#include "provision/directory_record_file.h"
-#include "provision/membership_record_file.h"
+#include "provision/external_files.h"
 #include "stream/stream_connection.h"
 
 namespace flatlog::cluster_test {
@@ -21,8 +20,7 @@ void wait_for_removal(const TestCluster& cluster, ReplicaId id) {
 }
 
 std::filesystem::path get_removal_record_path(TestCluster& cluster, ReplicaId id) {
-  return get_directory_record_path(cluster.get_config_path(), cluster.get_nodes().get_config().cluster_id, id)
-      .concat(".removed");
+  return ExternalFiles(cluster.get_config_path(), cluster.get_nodes().get_config().cluster_id, id).removal_record;
 }
 
 TEST(RemovedReplicaTest, ReplicaLearnsOfItsRemovalFromTheLeader) {
@@ -61,7 +59,7 @@ TEST(RemovedReplicaTest, FailedWriteOfTheRecordIsRepeated) {
 }
 
 std::filesystem::path get_membership_path(TestCluster& cluster, ReplicaId id) {
-  return get_membership_record_path(cluster.get_config_path(), cluster.get_nodes().get_config().cluster_id, id);
+  return ExternalFiles(cluster.get_config_path(), cluster.get_nodes().get_config().cluster_id, id).membership_record;
 }
 
 TEST(RemovedReplicaTest, DisksFromBeforeARemovalElectNoLeaderUntilTheRecordsAreDeleted) {

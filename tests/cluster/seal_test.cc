@@ -4,7 +4,7 @@
 #include "net/linux_network.h"
 #include "operations/cluster_seal.h"
 #include "os/linux_clock.h"
-#include "provision/directory_record_file.h"
+#include "provision/external_files.h"
 #include "stream/stream_connection.h"
 
 namespace flatlog::cluster_test {
@@ -45,8 +45,7 @@ class SealTest : public testing::Test {
   TestCluster& get_cluster() { return cluster_; }
   LocalCluster& get_nodes() { return cluster_.get_nodes(); }
   fs::path get_record_path() {
-    return get_directory_record_path(cluster_.get_config_path(), get_nodes().get_config().cluster_id, 3)
-        .concat(".seal");
+    return ExternalFiles(cluster_.get_config_path(), get_nodes().get_config().cluster_id, 3).seal_record;
   }
 
  private:

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/progress_log.h"
-#include "storage/files.h"
+#include "storage/identity/side_records.h"
 #include "storage/log/segment_set.h"
 #include "storage/snapshot/snapshot_slots.h"
 
@@ -13,7 +13,6 @@ namespace {
 
 constexpr std::size_t kMinSegmentCount = 2;
 constexpr std::size_t kMaxSegmentSizeBytes = 2 * kGibibyte;
-constexpr const char* kRestoreFileName = "metadata.restore";
 
 // A directory with other files is probably the result of a mistyped path.
 void refuse_foreign_files(const Disk& disk) {
@@ -105,13 +104,6 @@ std::uint64_t derive_random_id(const StorageOptions& options, std::uint64_t inpu
   return std::max<std::uint64_t>(compute_checksum(view_bytes(fields)), 1);
 }
 
-EntryId read_restored_id(Disk& log_disk, const DirectoryIdentity& identity) {
-  // A rebuilt directory has a new salt, which invalidates the record.
-  return read_record_file<RestoreRecord>(log_disk, kRestoreFileName, identity.salt)
-      .value_or(RestoreRecord())
-      .restored_id;
-}
-
 void format_storage(const StorageOptions& options, Disk& log_disk, Disk& snapshot_disk,
                     const Membership& founding_membership, const std::optional<InitialSnapshot>& snapshot) {
   check_options(options, log_disk);
@@ -141,9 +133,7 @@ void format_storage(const StorageOptions& options, Disk& log_disk, Disk& snapsho
     snapshot->write_content(*writer);
     writer->finish_content(snapshot->last_id);
     writer->publish_snapshot();
-    write_record(*log_disk.open_file(kRestoreFileName), 0, get_slot_size_bytes(log_disk),
-                 RestoreRecord{.restored_id = snapshot->last_id}, identity.salt);
-    log_disk.sync_directory();
+    save_side_record(log_disk, identity, RestoreRecord{.restored_id = snapshot->last_id});
   }
   // The metadata file appears last, so an interrupted format leaves a directory that counts as empty.
   const MetadataRecord record{.write_generation = identity.salt,

@@ -23,7 +23,4 @@ MetadataFile open_metadata(const StorageOptions& options, Disk& log_disk);
 // Returns a nonzero value that depends on the options' seed and ids, and on `input`.
 std::uint64_t derive_random_id(const StorageOptions& options, std::uint64_t input);
 
-// Returns zeros unless a restore created the directory that has `identity`.
-EntryId read_restored_id(Disk& log_disk, const DirectoryIdentity& identity);
-
 }  // namespace flatlog

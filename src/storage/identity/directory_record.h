@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "storage/files.h"
+#include "storage/disk_format.h"
 
 namespace flatlog {
 
@@ -29,36 +29,6 @@ struct RebuildRecord {
   std::uint64_t sequence = 0;  // Of several records, the highest counts.
   std::uint64_t id = 0;        // Random, and not 0.
 };
-
-// In the data directory. Earlier versions accept any file whose name starts with "metadata".
-inline constexpr const char* kStartFileName = "metadata.start";
-
-// Shows that a directory is newer than the records that its last start found.
-struct StartRecord {
-  static constexpr std::uint32_t kMagic = 0x54534c46;  // "FLST"
-
-  RecordPrefix prefix;
-  std::uint64_t write_generation = 0;     // Of that start. A version before 0.3 leaves an obsolete record.
-  std::uint64_t recorded_generation = 0;  // Of the DirectoryRecord that it found, or 0.
-  std::uint64_t rebuild_id = 0;           // Of the RebuildRecord that it found, or 0.
-  Index last_index = 0;                   // Of the batch that ended at its generation_position, or 0 if unknown.
-};
-
-// A StartRecord that ends before rebuild_id.
-struct ShortStartRecord {
-  static constexpr std::uint32_t kMagic = StartRecord::kMagic;
-
-  RecordPrefix prefix;
-  std::uint64_t write_generation = 0;
-  std::uint64_t recorded_generation = 0;
-};
-
-// Returns zeros if there is no valid record.
-inline StartRecord read_start_record(Disk& log_disk, std::uint64_t salt) {
-  if (const auto record = read_record_file<StartRecord>(log_disk, kStartFileName, salt)) return *record;
-  const auto record = read_record_file<ShortStartRecord>(log_disk, kStartFileName, salt).value_or(ShortStartRecord());
-  return {.write_generation = record.write_generation, .recorded_generation = record.recorded_generation};
-}
 
 inline std::uint64_t compute_text_checksum(const std::string& text) {
   return compute_checksum(std::as_bytes(std::span(text)));

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/files.h"
+#include "storage/identity/side_records.h"
 
 namespace flatlog {
 namespace {
@@ -83,7 +83,7 @@ DirectoryVerdict assess_directory(const StorageOptions& options, const Directory
   const MetadataFile& metadata = contents.metadata;
   if (!metadata.has_file()) return {.damage = "it has no readable metadata file", .replaces_directory = true};
   const std::optional<DirectoryRecord> record = record_store == nullptr ? std::nullopt : record_store->load_record();
-  const StartRecord start = read_start_record(contents.log_disk, metadata.get_identity().salt);
+  const auto start = read_side_record<StartRecord>(contents.log_disk, metadata.get_identity());
   if (record_store != nullptr && !has_marker_of_earlier_version(contents, start, marker)) {
     if (record && !matches_record(contents, start, *record, record_store->get_directory_hash())) {
       return make_replaced_verdict(record_store->get_path());

@@ -4,17 +4,10 @@
 
 #include "base/logging.h"
 #include "protocol/incarnation_table.h"
-#include "storage/files.h"
+#include "storage/identity/side_records.h"
 
 namespace flatlog {
 namespace {
-
-struct HostRecord {
-  static constexpr std::uint32_t kMagic = 0x53484c46;  // "FLHS"
-
-  RecordPrefix prefix;
-  HostIdentity host;
-};
 
 // A record names the host of one location id. A version before 0.3 leaves the record unchanged, but draws another
 // location id on another host, which invalidates the record.
@@ -40,21 +33,21 @@ std::optional<HostIdentity> read_host_record(File& file, std::initializer_list<s
 }  // namespace
 
 std::optional<HostIdentity> HostRecordFile::read_host(const MetadataFile& metadata) const {
-  const std::unique_ptr<File> file = open_existing_file(disk_, kHostFileName);
+  const std::unique_ptr<File> file = open_existing_file(disk_, HostRecord::kFileName);
   if (file == nullptr) return std::nullopt;
   return read_host_record(*file, {compute_location_salt(metadata), compute_repair_salt(metadata)}, disk_);
 }
 
 void HostRecordFile::save_host(const MetadataFile& metadata) {
   const std::uint64_t salt = compute_location_salt(metadata);
-  file_ = open_existing_file(disk_, kHostFileName);
+  file_ = open_existing_file(disk_, HostRecord::kFileName);
   if (file_ == nullptr || read_host_record(*file_, {salt}, disk_) != host_) write_host(salt);
 }
 
 void HostRecordFile::repair_file(const MetadataFile& metadata, bool is_written) {
   try {
-    if (file_ == nullptr || !disk_.find_file_size(kHostFileName, *file_)) {
-      file_ = disk_.open_file(kHostFileName);
+    if (file_ == nullptr || !disk_.find_file_size(HostRecord::kFileName, *file_)) {
+      file_ = disk_.open_file(HostRecord::kFileName);
     } else if (!is_written && !has_repair_failed_) {
       return;
     }
@@ -63,18 +56,18 @@ void HostRecordFile::repair_file(const MetadataFile& metadata, bool is_written) 
         read_host_record(*file_, {compute_location_salt(metadata), repair_salt}, disk_) != host_) {
       write_host(repair_salt);
       log_message(LogLevel::kWarning, "rewrote {}/{}, which another process had changed or deleted", disk_.get_path(),
-                  kHostFileName);
+                  HostRecord::kFileName);
     }
     has_repair_failed_ = false;
   } catch (const Error& error) {
     if (std::exchange(has_repair_failed_, true)) return;
-    log_message(LogLevel::kWarning, "cannot repair {}, so a reboot may count as a move: {}", kHostFileName,
+    log_message(LogLevel::kWarning, "cannot repair {}, so a reboot may count as a move: {}", HostRecord::kFileName,
                 error.what());
   }
 }
 
 void HostRecordFile::write_host(std::uint64_t salt) {
-  if (file_ == nullptr) file_ = disk_.open_file(kHostFileName);
+  if (file_ == nullptr) file_ = disk_.open_file(HostRecord::kFileName);
   write_record(*file_, 0, get_slot_size_bytes(disk_), HostRecord{.host = host_}, salt);
   disk_.sync_directory();
 }

@@ -10,9 +10,6 @@
 
 namespace flatlog {
 
-// Earlier versions accept any file whose name starts with "metadata".
-inline constexpr const char* kHostFileName = "metadata.host";
-
 // All methods block.
 class HostRecordFile {
  public:

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/logging.h"
-#include "storage/identity/host_record.h"
+#include "storage/identity/side_records.h"
 #include "storage/log/batch_reader.h"
 #include "storage/log/log_scan.h"
 
@@ -53,7 +53,7 @@ void ExternalWriteMonitor::poll_events(LogPosition durable_position, LogPosition
     while (const std::optional<FileEvent> event = detector->poll_file_event()) {
       record_snapshot_event(*event);
       record_segment_event(*event, submitted_position);
-      if (is_event_of_file(*event, kHostFileName)) has_host_file_event_ = true;
+      if (is_event_of_file(*event, HostRecord::kFileName)) has_host_file_event_ = true;
       if (is_event_of_file(*event, kMetadataFileName)) record_event(metadata_state_, event->type);
     }
   }

@@ -1,8 +1,7 @@
 // Replica 3 has a much smaller ring than the others.
 #include "simulation/scenarios/scenario.h"
 #include "storage/identity/metadata_file.h"
-#include "storage/identity/observer_record.h"
-#include "storage/identity/ring_record.h"
+#include "storage/identity/side_records.h"
 #include "support/known_issue.h"
 
 namespace flatlog {
@@ -102,7 +101,8 @@ class RingSizeScenario : public Scenario {
     start_nodes({4});
     advance_time(kSecond);
     crash_nodes({4});
-    for (const char* name : {kRingFileName, kObserverFileName}) get_node(4).get_disk().delete_file(name);
+    for (const char* name : {RingRecord::kFileName, ObserverRecord::kFileName})
+      get_node(4).get_disk().delete_file(name);
   }
 
   void save_metadata_record(const std::function<void(MetadataRecord&)>& modify_record) {
@@ -143,7 +143,7 @@ TEST_F(RingSizeScenario, ObserverWithAShrunkRingRefusesTheUncommittedEntriesOfAR
   get_node(1).set_ring_size_factor(1);
   for (const bool has_ring_record : {true, false}) {
     get_node(1).allow_error_exit("restore the previous ring size");
-    if (!has_ring_record) get_node(1).get_disk().delete_file(kRingFileName);
+    if (!has_ring_record) get_node(1).get_disk().delete_file(RingRecord::kFileName);
     start_nodes({1});
     advance_time(kSecond);
     ASSERT_FALSE(get_node(1).is_running());
@@ -157,7 +157,7 @@ TEST_F(RingSizeScenario, StartAsAnObserverDoesNotProveTheEntriesOfAReplica) {
   crash_nodes({1});
   expect_read_only_start_with_small_ring();
   // Versions before 0.3 write neither file.
-  for (const char* name : {kRingFileName, kObserverFileName}) get_node(1).get_disk().delete_file(name);
+  for (const char* name : {RingRecord::kFileName, ObserverRecord::kFileName}) get_node(1).get_disk().delete_file(name);
   expect_read_only_start_with_small_ring();
 }
 
@@ -205,7 +205,7 @@ TEST_F(RingSizeScenario, ObserversRepairWithoutABatchDoesNotProveTheOmittedEntri
 
 TEST_F(RingSizeScenario, ObserverRefusesTheUncommittedEntriesOfAnEarlierVersionThatDidNotVote) {
   convert_leader_to_observer();
-  get_node(1).get_disk().delete_file(kRingFileName);
+  get_node(1).get_disk().delete_file(RingRecord::kFileName);
   save_metadata_record([](MetadataRecord& record) { record.voted_for = 0; });
   expect_refusal_with_small_ring();
 }
@@ -314,7 +314,7 @@ TEST_F(RingSizeScenario, EqualRingsKeepTheirLimitAfterARestartOfAllOtherMembers)
 
 TEST_F(RingSizeScenario, DirectoryWithoutRingRecordsAssumesEqualRings) {
   crash_nodes({1, 2, 3});
-  for (const ReplicaId id : {1, 2}) get_node(id).get_disk().delete_file(kRingFileName);
+  for (const ReplicaId id : {1, 2}) get_node(id).get_disk().delete_file(RingRecord::kFileName);
   start_nodes({1, 2});
   elect_leader(1);
   submit_burst([&] { stall_disks({2}, 10 * kSecond); });
@@ -328,7 +328,7 @@ TEST_F(RingSizeScenario, LaterEntryProvesABurstWithoutARingRecord) {
   start_nodes({3});
   converge_cluster();
   crash_nodes({3});
-  get_node(3).get_disk().delete_file(kRingFileName);
+  get_node(3).get_disk().delete_file(RingRecord::kFileName);
   start_nodes({3});
   converge_cluster();
 }
@@ -340,7 +340,7 @@ TEST_F(RingSizeScenario, MemberWithoutARingRecordStartsAfterFetchingABurst) {
   start_nodes({3});
   converge_cluster();
   crash_nodes({3});
-  get_node(3).get_disk().delete_file(kRingFileName);
+  get_node(3).get_disk().delete_file(RingRecord::kFileName);
   start_nodes({3});
   advance_time(kSecond);
   EXPECT_TRUE(get_node(3).is_running());

@@ -3,7 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/scenario.h"
-#include "storage/identity/observer_record.h"
+#include "storage/identity/side_records.h"
 #include "stream/entry_stream.h"
 #include "support/known_issue.h"
 
@@ -168,7 +168,7 @@ TEST_F(StreamScenario, UpgradedObserverWithoutASourceServesTheEntriesOfItsLastRu
   advance_time(kSecond);
   const Index last_index = get_status(4).last_index;
   crash_nodes({1, 2, 3, 4});
-  get_node(4).get_disk().delete_file(kObserverFileName);
+  get_node(4).get_disk().delete_file(ObserverRecord::kFileName);
   start_nodes({4});
   advance_time(kSecond);
   EXPECT_EQ(get_status(4).commit_index, last_index);
@@ -185,7 +185,7 @@ TEST_F(StreamScenario, KnownIssueUpgradedObserverWithoutASourceWithholdsItsLastE
   start_nodes({4});
   advance_time(kSecond);
   crash_nodes({4});
-  get_node(4).get_disk().delete_file(kObserverFileName);
+  get_node(4).get_disk().delete_file(ObserverRecord::kFileName);
   start_nodes({4});
   advance_time(kSecond);
   const bool is_log_committed = get_status(4).commit_index == get_status(4).last_index;

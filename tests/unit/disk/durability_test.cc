@@ -3,7 +3,7 @@
 #include "backends.h"
 #include "disk/linux_disk.h"
 #include "provision/cluster_init.h"
-#include "provision/restore_intent.h"
+#include "provision/external_files.h"
 #include "storage/aligned_buffer.h"
 #include "support/io_test_support.h"
 #include "sync_recorder.h"

@@ -152,12 +152,6 @@ TEST_F(DirectoryVerdictTest, CorruptLastHeaderThatTheRunningNodeRepairedIsNoDama
   EXPECT_EQ(inspect_and_start(), kVerified);
 }
 
-TEST_F(DirectoryVerdictTest, ShortStartRecordIsRead) {
-  const std::uint64_t salt = 5;
-  write_record(*disk.open_file(kStartFileName), 0, kDiskBufferAlignment, ShortStartRecord{{}, 6, 7}, salt);
-  EXPECT_THAT(read_start_record(disk, salt), testing::FieldsAre(testing::_, 6, 7, 0, 0));
-}
-
 TEST_F(DirectoryVerdictTest, RebuildThatCannotBeRecordedWritesNothing) {
   store_.is_read_only = true;
   EXPECT_EQ(inspect_and_start(), kVerified);

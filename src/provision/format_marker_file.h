@@ -11,11 +11,12 @@
 namespace flatlog {
 
 // The second path, in the default marker_directory, is used if the first cannot be created.
-std::array<std::filesystem::path, 2> get_format_note_paths(const Config& config, ReplicaId id);
+std::array<std::filesystem::path, 2> get_format_marker_paths(const Config& config, ReplicaId id);
 
-void save_format_note(const Config& config, ReplicaId id);
+void save_format_marker_file(const Config& config, ReplicaId id);
 
-// Moves the note, if there is one, into the FormatMarker of `marker`.
-void take_format_note(const std::filesystem::path& config_path, const Config& config, ReplicaId id, MarkerPage& marker);
+// Moves the file, if there is one, into the FormatMarker of `marker`.
+void take_format_marker_file(const std::filesystem::path& config_path, const Config& config, ReplicaId id,
+                             MarkerPage& marker);
 
 }  // namespace flatlog

@@ -1,0 +1,40 @@
+// What consensus must remember even after a rollback of the replica's volume: its removal, the latest committed
+// membership, and its seal.
+#pragma once
+
+#include <filesystem>
+
+#include "node/replica_view.h"
+#include "provision/external_files.h"
+
+namespace flatlog {
+
+// For the thread that owns the Replica. All methods block.
+class ConsensusRecords {
+ public:
+  // Loads the records into `tasks`, which outlives this object. Throws Error if a file is corrupt.
+  ConsensusRecords(const ExternalFiles& files, const Config& config, ReplicaId id, TaskState& tasks);
+
+  // Logs a warning if a log that ends at `last_index` lacks the entry of the membership record.
+  void check_last_index(Index last_index) const;
+  // Saves the removal and the seal of the TaskState, and `membership`, where they are new. Call repeatedly.
+  void save_changes(const MembershipRecord& membership, Nanoseconds now_ns);
+
+ private:
+  struct RecordFile {
+    // Replaces the file atomically. After a failure, which it logs once, it makes one attempt per second.
+    [[nodiscard]] bool try_save_content(Bytes content, Nanoseconds now_ns);
+
+    std::filesystem::path path;
+    const char* failure_message = nullptr;
+    Nanoseconds retry_time_ns = 0;  // 0 unless the last attempt has failed.
+  };
+
+  TaskState& tasks_;
+  RecordFile removal_file_;
+  RecordFile membership_file_;
+  RecordFile seal_file_;
+  bool is_removal_saved_;
+};
+
+}  // namespace flatlog
