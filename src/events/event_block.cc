@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "base/checksum.h"
+#include "base/prefetch.h"
 
 namespace flatlog::events {
 namespace {
@@ -17,6 +18,8 @@ struct EventHeader {
 
 constexpr unsigned kKeySizeBits = 11;
 static_assert(kMaxEventKeyBytes < 1U << kKeySizeBits && kMaxEventBytesPerEntry < 1U << (32 - kKeySizeBits));
+constexpr std::size_t kMinBufferBytes = 120 * kKibibyte;  // Below the size at which glibc maps new pages.
+constexpr std::size_t kPrefetchDistanceBytes = kKibibyte;
 constexpr Index kMaxEventIndex = (std::numeric_limits<std::int64_t>::max() / kMaxEventsPerEntry) - 1;
 
 std::uint32_t compute_event_checksum(Bytes event) {
@@ -43,11 +46,24 @@ std::optional<Event> take_event(Bytes& bytes) {
   const auto header = load_struct<EventHeader>(bytes);
   const std::size_t key_size_bytes = header.sizes % (1U << kKeySizeBits);
   const std::size_t size_bytes = sizeof(header) + key_size_bytes + (header.sizes >> kKeySizeBits);
-  if (size_bytes > bytes.size() || compute_event_checksum(bytes.first(size_bytes)) != header.checksum) {
-    return std::nullopt;
-  }
+  if (size_bytes > bytes.size()) return std::nullopt;
   const Bytes content = std::exchange(bytes, bytes.subspan(size_bytes)).first(size_bytes).subspan(sizeof(header));
   return Event{header.offset, header.timestamp_ns, content.first(key_size_bytes), content.subspan(key_size_bytes)};
+}
+
+std::optional<Event> take_stored_event(Bytes& bytes) {
+  const Bytes start = bytes;
+  const std::optional<Event> event = take_event(bytes);
+  if (event && compute_event_checksum(start.first(start.size() - bytes.size())) == load_struct<std::uint32_t>(start)) {
+    return event;
+  }
+  return std::nullopt;
+}
+
+void store_event_checksums(MutableBytes events) {
+  for (Bytes rest = events; take_event(rest); events = events.last(rest.size())) {
+    store_struct(events, compute_event_checksum(events.first(events.size() - rest.size())));
+  }
 }
 
 BlockHeader BlockHeader::make_successor() const {
@@ -71,7 +87,8 @@ BlockHeader make_origin_header(const EntryPosition& position, PartitionIndex par
   return {position, position, std::vector<Slice>(partition_count, {offset, offset})};
 }
 
-BlockBuilder::BlockBuilder(const BlockHeader& previous_header) : block_{previous_header.make_successor()} {
+BlockBuilder::BlockBuilder(const BlockHeader& previous_header)
+    : block_{previous_header.make_successor()}, capacities_(previous_header.slices.size()) {
   block_.partitions.resize(previous_header.slices.size());
 }
 
@@ -91,8 +108,7 @@ void BlockBuilder::publish_event(Bytes key, Bytes value) {
   if (ordinal_ == kMaxEventsPerEntry || key.size() > kMaxEventKeyBytes || entry_size_bytes_ > kMaxEventBytesPerEntry) {
     throw_error(
         "index {} publishes event_count={} with {} bytes and a key of {} bytes, but the limits are {}, {} and {}; "
-        "change "
-        "the publisher",
+        "change the publisher",
         entry.index, ordinal_ + 1, entry_size_bytes_, key.size(), kMaxEventsPerEntry, kMaxEventBytesPerEntry,
         kMaxEventKeyBytes);
   }
@@ -100,24 +116,45 @@ void BlockBuilder::publish_event(Bytes key, Bytes value) {
                            .offset = (entry.index * kMaxEventsPerEntry) + ordinal_++,
                            .timestamp_ns = entry.timestamp_ns};
   const PartitionIndex partition = compute_partition(key, static_cast<PartitionIndex>(block_.partitions.size()));
-  std::vector<std::byte>& bytes = block_.partitions[partition];
-  const std::size_t start = bytes.size();
-  for (const Bytes part : {view_bytes(header), key, value}) bytes.insert(bytes.end(), part.begin(), part.end());
-  const MutableBytes event = std::span(bytes).subspan(start);
-  store_struct(event, compute_event_checksum(event));
-
-  Slice& slice = block_.header.slices[partition];
-  slice.end_offset = header.offset + 1;
-  slice.size_bytes = bytes.size();
+  const MutableBytes event = extend_slice(partition, sizeof(header) + key.size() + value.size());
+  // A copy of the whole header would stall store forwarding until the cache misses of the command have ended.
+  store_struct(event.subspan(offsetof(EventHeader, sizes)), header.sizes);
+  store_struct(event.subspan(offsetof(EventHeader, offset)), header.offset);
+  store_struct(event.subspan(offsetof(EventHeader, timestamp_ns)), header.timestamp_ns);
+  copy_bytes(event.subspan(sizeof(header)), key);
+  copy_bytes(event.last(value.size()), value);
+  block_.header.slices[partition].end_offset = header.offset + 1;
   size_bytes_ += event.size();
   ++block_.event_count;
 }
 
-// The stored block is a copy without spare capacity, and the builder keeps its buffers in the cache.
+MutableBytes BlockBuilder::extend_slice(PartitionIndex partition, std::size_t size_bytes) {
+  std::shared_ptr<std::byte>& start = block_.partitions[partition];
+  std::size_t& capacity_bytes = capacities_[partition];
+  std::uint64_t& used_bytes = block_.header.slices[partition].size_bytes;
+  if (used_bytes + size_bytes > capacity_bytes) {
+    capacity_bytes = std::max(kMinBufferBytes, 2 * (used_bytes + size_bytes));
+    const auto buffer = std::make_shared_for_overwrite<std::byte[]>(capacity_bytes);  // NOLINT(*-avoid-c-arrays)
+    copy_bytes({buffer.get(), capacity_bytes}, block_.get_events(partition));
+    start = {buffer, buffer.get()};
+  }
+  // The partitions are more streams than the processor prefetches.
+  const std::size_t end = std::min(used_bytes + size_bytes + kPrefetchDistanceBytes, capacity_bytes);
+  for (std::size_t offset = used_bytes + kPrefetchDistanceBytes; offset < end; offset += kCacheLineBytes) {
+    prefetch_for_write(start.get() + offset);
+  }
+  return {start.get() + std::exchange(used_bytes, used_bytes + size_bytes), size_bytes};
+}
+
 EventBlock BlockBuilder::take_block() {
   EventBlock block = block_;
   block_.header = block.header.make_successor();
-  for (std::vector<std::byte>& bytes : block_.partitions) bytes.clear();
+  for (PartitionIndex partition = 0; partition < capacities_.size(); ++partition) {
+    const std::size_t size_bytes = block.header.slices[partition].size_bytes;
+    std::shared_ptr<std::byte>& start = block_.partitions[partition];
+    start = {start, start.get() + size_bytes};
+    capacities_[partition] -= size_bytes;
+  }
   block_.event_count = 0;
   size_bytes_ = 0;
   return block;

@@ -1,6 +1,7 @@
 // The events of a range of log entries, grouped by partition. See docs/internals/event-storage.md.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -32,8 +33,13 @@ class CorruptEvents : public Error {
   using Error::Error;
 };
 
-// Removes the first event from `bytes`. Returns nullopt if it is incomplete or has a wrong checksum.
+// Removes the first event from `bytes`, which are from a file. Returns nullopt if it is incomplete or has a wrong
+// checksum.
+std::optional<Event> take_stored_event(Bytes& bytes);
+// The same for the events of an EventBlock, which have no checksums yet.
 std::optional<Event> take_event(Bytes& bytes);
+// Adds the checksums to a copy of an EventBlock's events.
+void store_event_checksums(MutableBytes events);
 
 struct EntryPosition {
   Index index = 0;
@@ -66,8 +72,13 @@ struct BlockHeader {
 BlockHeader make_origin_header(const EntryPosition& position, PartitionIndex partition_count);
 
 struct EventBlock {
+  [[nodiscard]] Bytes get_events(PartitionIndex partition) const {
+    return {partitions[partition].get(), header.slices[partition].size_bytes};
+  }
+
   BlockHeader header;
-  std::vector<std::vector<std::byte>> partitions;
+  // Each points into a buffer that it shares with the partition's adjacent blocks.
+  std::vector<std::shared_ptr<std::byte>> partitions;
   std::size_t event_count = 0;
 };
 
@@ -86,7 +97,11 @@ class BlockBuilder final : public EventOutput {
   EventBlock take_block();
 
  private:
+  // Returns space after the partition's events.
+  MutableBytes extend_slice(PartitionIndex partition, std::size_t size_bytes);
+
   EventBlock block_;
+  std::vector<std::size_t> capacities_;  // By partition: the bytes from the slice's start to its buffer's end.
   std::size_t size_bytes_ = 0;
   std::uint64_t ordinal_ = 0;
   std::size_t entry_size_bytes_ = 0;

@@ -111,8 +111,11 @@ void EventSegment::write_block(const BlockHeader& header, std::span<const std::s
   append_bytes(view_bytes(StoredHeader{0, header.previous, header.last}));
   append_bytes(std::as_bytes(std::span(header.slices)));
   store_struct(buffer, compute_header_checksum(buffer, identity_));
-  for (std::size_t partition = 0; partition < header.slices.size(); ++partition) {
-    for (const std::shared_ptr<const EventBlock>& block : blocks) append_bytes(block->partitions[partition]);
+  for (PartitionIndex partition = 0; partition < header.slices.size(); ++partition) {
+    for (const std::shared_ptr<const EventBlock>& block : blocks) {
+      append_bytes(block->get_events(partition));
+      store_event_checksums(std::span(buffer).last(block->get_events(partition).size()));
+    }
   }
   CHECK_EQ(buffer.size(), get_header_size_bytes() + header.count_bytes());
   buffer.resize(get_block_size_bytes(header));
@@ -201,7 +204,7 @@ bool EventSegment::has_intact_events(const FileDescriptor& file, std::uint64_t p
   std::vector<std::byte> buffer(header.count_bytes());
   if (!read_bytes(file, position + get_header_size_bytes(), buffer)) return false;
   for (Bytes bytes = buffer; !bytes.empty();) {
-    if (!take_event(bytes)) return false;
+    if (!take_stored_event(bytes)) return false;
   }
   return true;
 }

@@ -58,7 +58,7 @@ struct EventStore::SliceSource {
     std::unique_ptr<std::byte[]> buffer;  // NOLINT(*-avoid-c-arrays): a vector would write the bytes twice.
     Bytes bytes;
     if (block) {
-      bytes = Bytes(block->partitions[location.partition]).subspan(start, location.size_bytes);
+      bytes = block->get_events(location.partition).subspan(start, location.size_bytes);
     } else {
       buffer = std::make_unique_for_overwrite<std::byte[]>(location.size_bytes);  // NOLINT(*-avoid-c-arrays)
       segment->read_slice(*stored, start, {buffer.get(), location.size_bytes});
@@ -66,7 +66,7 @@ struct EventStore::SliceSource {
     }
     for (; !bytes.empty(); location.position += location.size_bytes) {
       const std::size_t remaining_bytes = bytes.size();
-      const std::optional<Event> event = take_event(bytes);
+      const std::optional<Event> event = block ? take_event(bytes) : take_stored_event(bytes);
       if (!event) {
         throw CorruptEvents(fmt::format("an event of partition {} from offset {} to {} is damaged in {}",
                                         location.partition, slice.start_offset, slice.end_offset - 1,

@@ -2,6 +2,7 @@
 
 #include "events/event_json.h"
 #include "flatlog/ledger_card.h"
+#include "ledger/ledger_machine.h"
 
 namespace flatlog::events {
 namespace {
@@ -58,23 +59,13 @@ CommandKeys decode_keys(Bytes command) {
   return keys;
 }
 
-// Returns nullopt for an unknown account.
-std::optional<Balances> query_balances(const StateMachine& machine, AccountId account_id) {
-  std::array<std::byte, kMaxResultBytes> buffer;
-  const card::EncodedRequest query{.operation = card::Operation::kGetAccount, .account_id = account_id};
-  const auto account =
-      card::decode_result<card::AccountResult>(Bytes(buffer).first(machine.execute_query(get_bytes(query), buffer)));
-  if (account.value().code == ledger::ResultCode::kOk) {
-    return Balances{account->posted, static_cast<Balance>(account->held), account->available};
-  }
-  if (account->code != ledger::ResultCode::kMalformedRequest) return std::nullopt;
-  // Before version 3, no account has a credit limit or a debt.
-  const ledger::Request old_query{.operation = ledger::Operation::kBalance, .account_id = account_id};
-  const ledger::Result result =
-      ledger::decode_result(Bytes(buffer).first(machine.execute_query(get_bytes(old_query), buffer))).value();
-  if (result.code != ledger::ResultCode::kOk) return std::nullopt;
-  return Balances{static_cast<Balance>(result.available + result.held), static_cast<Balance>(result.held),
-                  static_cast<Balance>(result.available)};
+// The publisher's type creates only ledgers. Reading the table costs a third of a query.
+const ledger::AccountTable& get_accounts(const StateMachine& machine) {
+  return static_cast<const ledger::Ledger&>(machine).get_accounts();
+}
+
+Balances get_balances(const ledger::Account& account) {
+  return {account.posted, static_cast<Balance>(account.held), get_available_balance(account)};
 }
 
 std::optional<AccountId> query_open_hold_account(const StateMachine& machine, ledger::HoldId hold_id) {
@@ -119,11 +110,8 @@ class LedgerPublisher final : public EventPublisher {
     CommandKeys keys = decode_keys(command);
     if (keys.closes_version_2_hold && !keys.account_id)
       keys.account_id = query_open_hold_account(machine, keys.hold_id);
-    const auto read_party = [&](std::optional<AccountId> id) {
-      return Party{id, id ? query_balances(machine, *id).value_or(Balances{}) : Balances{}};
-    };
-    account_ = read_party(keys.account_id);
-    counterparty_ = read_party(keys.counterparty_id);
+    read_party(get_accounts(machine), keys.account_id, account_);
+    read_party(get_accounts(machine), keys.counterparty_id, counterparty_);
   }
 
   void publish_entry(const StateMachine& machine, const AppliedEntry& entry, EventOutput& output) override {
@@ -156,8 +144,15 @@ class LedgerPublisher final : public EventPublisher {
   // An account of the present command.
   struct Party {
     std::optional<AccountId> id;
-    Balances previous;  // After the expiries that have been published.
+    ledger::AccountSlot slot = ledger::kNoAccount;  // Before the command, which may create the account.
+    Balances previous;                              // After the expiries that have been published.
   };
+
+  static void read_party(const ledger::AccountTable& accounts, const std::optional<AccountId>& id, Party& party) {
+    party.id.reset();
+    party.slot = id ? accounts.find_account(party.id.emplace(*id)) : ledger::kNoAccount;
+    party.previous = party.slot != ledger::kNoAccount ? get_balances(accounts.get_account(party.slot)) : Balances{};
+  }
 
   void publish_expiry(const ledger::Expiry& expiry, const AppliedEntry& entry, EventOutput& output) {
     const ledger::HoldRecord& hold = expiry.hold;
@@ -183,10 +178,13 @@ class LedgerPublisher final : public EventPublisher {
                         .kind = kind,
                         .has_account_id = static_cast<std::uint8_t>(party.id.has_value()),
                         .result_size_bytes = static_cast<std::uint32_t>(entry.result.size())};
-    if (const std::optional<Balances> balances = party.id ? query_balances(machine, *party.id) : std::nullopt) {
-      header.posted_change = balances->posted - party.previous.posted;
-      header.held_change = balances->held - party.previous.held;
-      header.balances = *balances;
+    const ledger::AccountTable& accounts = get_accounts(machine);
+    const ledger::AccountSlot slot =
+        party.id && party.slot == ledger::kNoAccount ? accounts.find_account(*party.id) : party.slot;
+    if (slot != ledger::kNoAccount) {
+      header.balances = get_balances(accounts.get_account(slot));
+      header.posted_change = header.balances.posted - party.previous.posted;
+      header.held_change = header.balances.held - party.previous.held;
       header.has_balances = 1;
     }
     publish_parts(output, party.id, {view_bytes(header), entry.result, entry.command});
