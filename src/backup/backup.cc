@@ -1,5 +1,5 @@
 // Copies a running cluster's snapshot and log into a new directory.
-#include "flatlog/backup.h"
+#include "backup/backup.h"
 
 #include <fmt/format.h>
 
@@ -11,7 +11,6 @@
 #include "config/config_file.h"
 #include "os/private_directory.h"
 #include "os/scoped_directory.h"
-#include "stream/remote_log.h"
 
 namespace flatlog {
 namespace {
@@ -109,10 +108,9 @@ BackupResult write_backup(RemoteLog& log, const fs::path& directory, const LogEn
 
 }  // namespace
 
-BackupResult create_backup(const fs::path& config_path, const fs::path& directory, const BackupOptions& options) {
+BackupResult create_backup(RemoteLog& log, const fs::path& directory, const BackupOptions& options) {
   const fs::path path = normalize_backup_path(directory);
   if (fs::exists(path)) throw_error("{} exists; a backup needs a new directory", path.string());
-  RemoteLog log(load_config(config_path));
   const LogEndSet logs = log.read_log_ends();
   check_logs_are_complete(log.get_config(), logs, options);
   check_replicas_are_lost(log, logs, options);
@@ -137,6 +135,11 @@ BackupResult create_backup(const fs::path& config_path, const fs::path& director
                   attempt_count);
     }
   }
+}
+
+BackupResult create_backup(const fs::path& config_path, const fs::path& directory, const BackupOptions& options) {
+  RemoteLog log(load_config(config_path));
+  return create_backup(log, directory, options);
 }
 
 }  // namespace flatlog

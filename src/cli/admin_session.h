@@ -23,6 +23,7 @@ class AdminSession {
   [[nodiscard]] const std::string& get_certificate_name() const { return arguments_.certificate_name; }
   [[nodiscard]] const std::filesystem::path& get_config_path() const { return arguments_.config_path; }
   ClusterOperator& get_operator() { return operator_; }
+  ClusterConnection& get_connection() { return connection_; }
   AdminClient& get_client() { return connection_.get_client(); }
   [[nodiscard]] Nanoseconds get_timeout_ns() const { return arguments_.get_timeout_ns(); }
 

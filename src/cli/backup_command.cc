@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "archive/archive_reader.h"
+#include "backup/detached_entries.h"
 #include "backup/incomplete_backup.h"
 #include "base/logging.h"
 #include "cli/audit_output.h"
@@ -9,7 +10,6 @@
 #include "cli/command_json.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
-#include "cli/detached_entries.h"
 #include "cli/standard_output.h"
 #include "flatlog/backup.h"
 #include "os/linux_clock.h"

@@ -18,6 +18,7 @@ class ClusterConnection {
   ClusterConnection(const Config& config, std::string_view certificate_name, Channel channel);
 
   AdminClient& get_client() { return client_; }
+  Network& get_network() { return *network_; }
   Clock& get_clock() { return clock_; }
 
   // Polls all nodes until `is_done` accepts their statuses or `timeout_ns` passes, and returns the last ones.
@@ -28,8 +29,5 @@ class ClusterConnection {
   std::unique_ptr<Network> network_;
   AdminClient client_;
 };
-
-// Returns why no leader serves, and what to run.
-std::string explain_missing_leader(const NodeStatuses& nodes);
 
 }  // namespace flatlog

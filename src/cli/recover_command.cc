@@ -2,20 +2,18 @@
 #include <fmt/format.h>
 
 #include <set>
-#include <tuple>
 
 #include "backup/archive_replay.h"
+#include "backup/detached_entries.h"
 #include "backup/incomplete_backup.h"
 #include "cli/built_in_types.h"
 #include "cli/cluster_connection.h"
 #include "cli/commands.h"
-#include "cli/detached_entries.h"
 #include "cli/inherited_directories.h"
 #include "cli/init_options.h"
 #include "config/config_keys.h"
 #include "flatlog/backup.h"
-#include "operations/cluster_seal.h"
-#include "operations/lost_majority.h"
+#include "operations/stopped_cluster.h"
 #include "os/mount_table.h"
 #include "os/private_directory.h"
 #include "provision/external_files.h"
@@ -37,27 +35,6 @@ struct RecoverArguments {
   ClusterInitOptions init_options;
   bool is_json = false;
 };
-
-struct RecoverResult {
-  BackupResult backup;
-  std::string source_error;  // Why the --from directories may lack entries above the restored index.
-};
-
-[[noreturn]] void throw_unreachable_survivor(ReplicaId id) {
-  throw_error("survivor {} does not answer, and may hold acknowledged commands; run `flatlog serve` for it", id);
-}
-
-void check_survivors_have_entries(const NodeStatuses& nodes, const RecoverArguments& arguments) {
-  for (const NodeStatus& node : nodes) {
-    if (std::ranges::count(arguments.survivor_ids, node.id) == 0) continue;
-    if (!has_answered(node)) throw_unreachable_survivor(node.id);
-    if (node.status.last_index > 0 || std::ranges::count(arguments.backup_options.lost_replica_ids, node.id) > 0)
-      continue;
-    throw_error(
-        "survivor {} has no entries; wait until it has read its disk, or restart it with all its volumes mounted",
-        node.id);
-  }
-}
 
 // Returns the settings of `config` as --set arguments, except those that describe its identity or its hosts.
 // A `peak_rate` other than 0 raises the tables, and leaves the size of the log to `init`.
@@ -82,13 +59,6 @@ std::vector<std::string> get_inherited_settings(const Config& config, std::uint6
   return settings;
 }
 
-// Fails where `restore` would on each host, while the old nodes still run. Returns the last index.
-Index verify_restore(const fs::path& config_path, const RestoreOptions& options, const StateMachineType& type) {
-  LocalState local(load_config(config_path), type);
-  replay_archive(ArchiveReader(options.source_directories), options.last_index, local.state);
-  return local.state.get_applied_id().index;
-}
-
 void print_result(const RecoverArguments& arguments, const fs::path& config_path, const RestoreOptions& options) {
   const bool is_restored = arguments.init_options.hosts.empty();
   if (arguments.is_json) {
@@ -111,49 +81,6 @@ void print_result(const RecoverArguments& arguments, const fs::path& config_path
       config_path.string(), sources, options.last_index);
 }
 
-RecoverResult create_cluster(const RecoverArguments& arguments, const Config& old_config, AdminClient& client,
-                             ClusterSeal& seal) {
-  const StateMachineType& type = get_built_in_type(old_config);
-  ClusterInitOptions init_options = arguments.init_options;
-  std::vector<std::string> settings = get_inherited_settings(old_config, init_options.peak_rate);
-  std::ranges::copy(get_inherited_directories(arguments.config_path, init_options), std::back_inserter(settings));
-  init_options.overrides.insert(init_options.overrides.begin(), settings.begin(), settings.end());
-  init_options.use_tls |= old_config.tls.is_enabled;
-  const fs::path config_path = run_init(init_options);
-
-  seal.seal_replicas();
-  const fs::path backup_directory = init_options.directory / "backup";
-  RecoverResult result{create_backup(arguments.config_path, backup_directory, arguments.backup_options)};
-  const BackupResult& backup = result.backup;
-  for (const ReplicaId id : arguments.survivor_ids) {
-    if (std::ranges::count(backup.node_ids, id) == 0) throw_unreachable_survivor(id);
-  }
-  check_cluster_has_stopped(old_config, client);  // Replicas may have returned during the backup.
-  if (backup.last_index == 0) {
-    seal.confirm_seal();
-    return result;
-  }
-  // The backup has all that can be used of --from, which is read again only to report what it lacks. After a hole, it
-  // may also have uncommitted entries that the backup has cancelled.
-  RestoreOptions options{.allows_unrecorded_end = true};
-  if (is_backup_complete(backup)) options.source_directories = arguments.backup_options.source_directories;
-  options.source_directories.push_back(backup_directory);
-  const auto restore_log = [&] {
-    return init_options.hosts.empty() ? restore_cluster(config_path, options, type).last_index
-                                      : verify_restore(config_path, options, type);
-  };
-  try {
-    options.last_index = restore_log();
-  } catch (const IncompleteArchive& error) {
-    options.source_directories = {backup_directory};
-    options.last_index = restore_log();
-    result.source_error = error.what();
-  }
-  seal.confirm_seal();
-  print_result(arguments, config_path, options);
-  return result;
-}
-
 [[noreturn]] void throw_directory_exists(const fs::path& directory) {
   throw_error("{} exists; the new cluster needs a new --directory. If an interrupted recover left it, delete it",
               directory.string());
@@ -169,27 +96,55 @@ fs::path create_new_directory(const fs::path& directory) {
   return path;
 }
 
+class NewClusterDirectory final : public ReplacementCluster {
+ public:
+  NewClusterDirectory(const RecoverArguments& arguments, const Config& old_config)
+      : arguments_(arguments), old_config_(old_config), type_(get_built_in_type(old_config)) {}
+
+  [[nodiscard]] const fs::path& get_config_path() const { return config_path_; }
+
+  fs::path create_files() override {
+    ClusterInitOptions options = arguments_.init_options;
+    created_path_ = create_new_directory(options.directory);
+    save_restore_intent(created_path_ / kConfigFileName);
+    std::vector<std::string> settings = get_inherited_settings(old_config_, options.peak_rate);
+    std::ranges::copy(get_inherited_directories(arguments_.config_path, options), std::back_inserter(settings));
+    options.overrides.insert(options.overrides.begin(), settings.begin(), settings.end());
+    options.use_tls |= old_config_.tls.is_enabled;
+    config_path_ = run_init(options);
+    return options.directory / "backup";
+  }
+
+  Index restore_log(const RestoreOptions& options) override {
+    if (arguments_.init_options.hosts.empty()) return restore_cluster(config_path_, options, type_).last_index;
+    // This fails where `restore` would on each host, while the old nodes still run.
+    LocalState local(load_config(config_path_), type_);
+    replay_archive(ArchiveReader(options.source_directories), options.last_index, local.state);
+    return local.state.get_applied_id().index;
+  }
+
+  void discard_files() override {
+    if (!created_path_.empty()) fs::remove_all(created_path_);
+  }
+
+ private:
+  const RecoverArguments& arguments_;
+  const Config& old_config_;
+  const StateMachineType& type_;
+  fs::path created_path_;
+  fs::path config_path_;
+};
+
 void run_recover(const RecoverArguments& arguments) {
   const Config old_config = load_checked_config(arguments.config_path);
   const fs::path& directory = arguments.init_options.directory;
   if (fs::exists(fs::symlink_status(directory))) throw_directory_exists(directory);
   ClusterConnection connection(old_config, kCertificateName, Channel::kAdmin);
-  const NodeStatuses nodes = check_cluster_has_stopped(old_config, connection.get_client());
-  for (const ReplicaId id : arguments.survivor_ids) {
-    if (std::ranges::count(nodes, id, &NodeStatus::id) == 0) std::ignore = old_config.get_node(id);
-  }
-  check_survivors_have_entries(nodes, arguments);
-  ClusterSeal seal(old_config, nodes, kCertificateName, kSealTimeoutNs);
-  const fs::path created_path = create_new_directory(directory);
-  RecoverResult result;
-  try {
-    save_restore_intent(created_path / kConfigFileName);
-    result = create_cluster(arguments, old_config, connection.get_client(), seal);
-  } catch (const std::exception&) {
-    fs::remove_all(created_path);
-    seal.cancel_seal();
-    throw;
-  }
+  RemoteLog log(old_config);
+  StoppedCluster old_cluster(log, connection.get_network(), kSealTimeoutNs);
+  NewClusterDirectory new_cluster(arguments, old_config);
+  const RecoveryResult result = old_cluster.recover_log(arguments.survivor_ids, arguments.backup_options, new_cluster);
+  if (result.backup.last_index != 0) print_result(arguments, new_cluster.get_config_path(), result.restore);
   check_backup_is_complete(result.backup);
   if (!result.source_error.empty())
     throw_error(

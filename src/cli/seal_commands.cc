@@ -2,33 +2,24 @@
 #include "cli/seal_commands.h"
 
 #include "cli/admin_session.h"
-#include "operations/cluster_seal.h"
 #include "operations/lost_majority.h"
+#include "operations/stopped_cluster.h"
 
 namespace flatlog {
 namespace {
 
 void seal_survivors(AdminSession& session) {
-  const Config& config = session.get_config();
-  const NodeStatuses nodes = check_cluster_has_stopped(config, session.get_client());
-  ClusterSeal seal(config, nodes, session.get_certificate_name(), session.get_timeout_ns());
-  const std::vector<ReplicaId>& ids = seal.get_replica_ids();
-  if (ids.empty()) throw_error("no replica answers, so none can be sealed; see `flatlog status`");
-  try {
-    seal.seal_replicas();
-    check_cluster_has_stopped(config, session.get_client());
-    seal.confirm_seal();
-  } catch (const std::exception&) {
-    seal.cancel_seal();
-    throw;
-  }
+  RemoteLog log(session.get_config());
+  const std::vector<ReplicaId> ids =
+      StoppedCluster(log, session.get_connection().get_network(), session.get_timeout_ns()).seal_survivors();
   session.print_result({{"replicas", ids}},
                        fmt::format("Replicas {} are sealed, and only serve their logs.", fmt::join(ids, ", ")));
 }
 
 void unseal_replicas(AdminSession& session) {
   ClusterSeal seal(session.get_config(), session.get_client().get_statuses(kSurvivorStatusTimeoutNs),
-                   session.get_certificate_name(), session.get_timeout_ns());
+                   session.get_connection().get_network(), session.get_connection().get_clock(),
+                   session.get_timeout_ns());
   const std::size_t sealed_count = seal.unseal_replicas();
   session.print_result(
       {{"replicas", seal.get_replica_ids()}, {"sealed_count", sealed_count}},

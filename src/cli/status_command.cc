@@ -14,7 +14,6 @@
 #include "cli/status_health.h"
 #include "cli/status_sites.h"
 #include "config/config_keys.h"
-#include "protocol/type_names.h"
 
 namespace flatlog {
 namespace {
@@ -25,10 +24,6 @@ struct StatusArguments {
   std::uint32_t interval_ms = 1000;
   std::uint32_t wait_ms = 0;
 };
-
-bool is_observer(const Config& config, ReplicaId id) {
-  return std::ranges::any_of(config.nodes, [id](const NodeConfig& node) { return node.id == id && node.is_observer; });
-}
 
 Json make_optional_id(ReplicaId id) { return id == 0 ? Json() : Json(id); }
 
@@ -61,7 +56,7 @@ bool is_damaged_observer(const NodeStatus& node) {
   return node.status.role == Role::kObserver && node.details && node.details->is_read_only != 0;
 }
 
-Json make_node_json(const NodeStatus& node, const StateMachineType* type) {
+Json make_node_json(const NodeStatus& node, const StateMachineType& type) {
   Json result = {{"id", node.id}, {"address", format_address(node.address)}, {"reachable", has_answered(node)}};
   const Json values = make_status_json(node.status);
   for (const auto& item : values.items()) result[item.key()] = has_answered(node) ? item.value() : Json();
@@ -72,39 +67,18 @@ Json make_node_json(const NodeStatus& node, const StateMachineType* type) {
 }
 
 // Returns the usage of each table, by the key that sizes it.
-Json make_tables_json(const StateMachineType* type, const ReplicaStatus& status) {
+Json make_tables_json(const StateMachineType& type, const ReplicaStatus& status) {
   Json tables;
   const auto add_table = [&](const std::string& name, std::uint64_t used, std::uint64_t capacity) {
     if (!name.empty()) tables[name] = {{"used", used}, {"capacity", capacity}};
   };
   add_table("max_sessions", status.session_count, status.settings.max_sessions);
   add_table("max_window_slots", status.window_slot_count, status.settings.max_window_slots);
-  for (std::size_t index = 0; type != nullptr && index < type->capacity_names.size(); ++index) {
-    add_table(type->capacity_names[index], status.state_machine_occupancy[index],
+  for (std::size_t index = 0; index < type.capacity_names.size(); ++index) {
+    add_table(type.capacity_names[index], status.state_machine_occupancy[index],
               status.settings.state_machine.capacities[index]);
   }
   return tables;
-}
-
-// Returns the leader of the latest term if deleted files keep it from committing its first entry, or else 0. Such a
-// leader serves nothing, but rebuilds a restarted voter.
-ReplicaId find_blocked_leader(const NodeStatuses& nodes) {
-  const NodeStatus& leader = *std::ranges::max_element(nodes, {}, [](const NodeStatus& node) {
-    return std::tuple(has_answered(node), node.status.term, node.status.role == Role::kLeader);
-  });
-  const ReplicaStatus& status = leader.status;
-  if (status.role != Role::kLeader || status.recovery_state != RecoveryState::kVerified ||
-      status.commit_index == status.last_index || !leader.details ||
-      leader.details->result_state != ResultState::kConsistent) {
-    return 0;
-  }
-  const std::size_t deleted_count = std::ranges::count_if(nodes, [&](const NodeStatus& node) {
-    return status.membership.has_voter(node.id) && node.details && node.details->has_deleted_file != 0;
-  });
-  const std::size_t working_count =
-      std::ranges::count_if(status.peers, [&](const PeerStatus& peer) { return is_working_voter(status, peer); });
-  const std::size_t quorum_size = status.membership.get_quorum_size();
-  return working_count < quorum_size && working_count + deleted_count >= quorum_size ? leader.id : 0;
 }
 
 // `status` is the leader's.
@@ -135,33 +109,24 @@ void add_members_json(Json& report, const ReplicaStatus& status) {
   }
 }
 
-Json make_report(const Config& config, const NodeStatuses& nodes) {
-  const std::vector<StateMachineType> types = get_built_in_types();
-  const StateMachineType* built_in_type = find_state_machine_type(config, types);
-  const ReplicaId leader_id = find_serving_leader(nodes);
-  const ReplicaId blocked_leader_id = leader_id == 0 ? find_blocked_leader(nodes) : 0;
+Json make_report(const ClusterView& view, const ClusterHealth& health) {
+  const ReplicaId leader_id = view.get_serving_leader_id();
   Json report = {{"leader_id", make_optional_id(leader_id)}, {"replicas", Json::array()}, {"observers", Json::array()}};
-  for (const NodeStatus& node : nodes) {
-    const StateMachineType reported_type = node.details ? decode_names(node.details->names) : StateMachineType();
-    const StateMachineType* type = built_in_type != nullptr ? built_in_type : &reported_type;
-    report[is_observer(config, node.id) ? "observers" : "replicas"].push_back(make_node_json(node, type));
-    if (node.id != leader_id && node.id != blocked_leader_id) continue;
-    add_members_json(report, node.status);
-    if (node.details) {
-      add_sites_json(report, node.status, node.details->placements);
-      add_operator_records_json(report, node.status, *node.details);
+  for (const NodeStatus& node : view.get_nodes())
+    report[view.is_observer(node.id) ? "observers" : "replicas"].push_back(
+        make_node_json(node, view.get_type(node.id)));
+  if (view.has_leader()) {
+    const NodeStatus& leader = view.get_leader_node();
+    add_members_json(report, leader.status);
+    if (leader.details) {
+      add_sites_json(report, leader.status, leader.details->placements);
+      add_operator_records_json(report, leader.status, *leader.details);
     }
-    report["tables"] = make_tables_json(type, node.status);
+    report["tables"] = make_tables_json(view.get_type(leader.id), leader.status);
+    if (leader_id == 0) report["blocked_leader_id"] = leader.id;
   }
-  if (blocked_leader_id != 0) {
-    report["blocked_leader_id"] = blocked_leader_id;
-    report["explanation"] =
-        fmt::format("replica {} is elected, but cannot serve until a majority of the voters runs without deleted files",
-                    blocked_leader_id);
-  } else if (leader_id == 0) {
-    report["explanation"] = explain_missing_leader(nodes);
-  }
-  add_health_json(report, LinuxClock().get_wall_ns() / kSecond);
+  if (leader_id == 0) report["explanation"] = view.explain_missing_leader();
+  report.update(make_health_json(health));
   return report;
 }
 
@@ -207,25 +172,22 @@ std::string format_leader(const Json& report) {
   return text;
 }
 
-// Without a leader, the node with the highest commit index decides, because an empty replica knows no membership.
-void apply_member_roles(NodeStatuses& nodes) {
-  const ReplicaId leader_id = find_serving_leader(nodes);
-  const auto reference = std::ranges::max_element(nodes, {}, [&](const NodeStatus& node) {
-    return std::tuple(node.id == leader_id, node.status.commit_index, node.status.membership.highest_used_id);
-  });
-  for (NodeStatus& node : nodes) node.status.role = get_member_role(node.status, reference->status.membership);
+ClusterView create_view(const Config& config, NodeStatuses nodes) {
+  apply_member_roles(nodes);
+  const std::vector<StateMachineType> types = get_built_in_types();
+  return {config, std::move(nodes), find_state_machine_type(config, types)};
 }
 
-void print_report(const StatusArguments& arguments, const Config& config, NodeStatuses nodes) {
-  apply_member_roles(nodes);
-  const Json report = make_report(config, nodes);
+void print_report(const StatusArguments& arguments, const ClusterView& view) {
+  const ClusterHealth health = assess_health(view, LinuxClock().get_wall_ns() / kSecond);
+  const Json report = make_report(view, health);
   if (arguments.request.is_json) {
     write_standard_output(format_json(report) + "\n");
     return;
   }
   const char* separator = isatty(STDOUT_FILENO) != 0 ? "\033[H\033[2J" : "\n";
-  write_standard_output((arguments.is_watching ? separator : "") + format_node_table(nodes) + format_leader(report) +
-                        format_health(report));
+  write_standard_output((arguments.is_watching ? separator : "") + format_node_table(view.get_nodes()) +
+                        format_leader(report) + format_health(view, health));
 }
 
 // A `flatlog cluster` that has just been started may not have written the file yet.
@@ -248,20 +210,21 @@ void run_status(const StatusArguments& arguments) {
   const Config config = load_checked_config(arguments.request.config_path);
   ClusterConnection connection(config, arguments.request.certificate_name, Channel::kClient);
   const auto fetch_statuses = [&] { return connection.get_client().get_statuses(arguments.request.get_timeout_ns()); };
-  const auto add_details = [&](NodeStatuses nodes) {
+  const auto fetch_view = [&](NodeStatuses nodes) {
     connection.get_client().fetch_details(nodes, arguments.request.get_timeout_ns());
-    return nodes;
+    return create_view(config, std::move(nodes));
   };
   if (arguments.is_watching) {
     for (LinuxClock clock;; clock.sleep_for(arguments.interval_ms * kMillisecond))
-      print_report(arguments, config, add_details(fetch_statuses()));
+      print_report(arguments, fetch_view(fetch_statuses()));
   }
   const NodeStatuses nodes = is_waiting
                                  ? connection.wait_for_statuses(deadline_ns - read_monotonic_ns(), find_serving_leader)
                                  : fetch_statuses();
-  print_report(arguments, config, add_details(nodes));
+  const ClusterView view = fetch_view(nodes);
+  print_report(arguments, view);
   if (is_waiting ? find_serving_leader(nodes) == 0 : std::ranges::none_of(nodes, has_answered)) {
-    throw_error("no leader: {}", explain_missing_leader(nodes));
+    throw_error("no leader: {}", view.explain_missing_leader());
   }
 }
 

@@ -1,16 +1,17 @@
-// The part of `flatlog status` that comes from StatusDetails: what can be wrong while the cluster serves.
+// The part of `flatlog status` that comes from StatusDetails.
 #pragma once
 
 #include <string>
 
 #include "cli/common_options.h"
+#include "operations/cluster_health.h"
 
 namespace flatlog {
 
-// Adds the cluster's `settings`, `declines`, `archive` and `warnings` to `report`, whose nodes have their details.
-void add_health_json(Json& report, std::int64_t now_s);
+// Returns the fields `settings`, `declines`, `archive` and `warnings`.
+Json make_health_json(const ClusterHealth& health);
 
-// Returns the lines for what add_health_json added.
-std::string format_health(const Json& report);
+// Returns whole lines.
+std::string format_health(const ClusterView& view, const ClusterHealth& health);
 
 }  // namespace flatlog

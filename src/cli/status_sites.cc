@@ -18,17 +18,6 @@ void add_sites_json(Json& report, const ReplicaStatus& status, const Placements&
   report["preferred_leader_id"] = find_preferred_leader(status, placements);
 }
 
-void check_sites(const Json& report, std::vector<std::string>& warnings) {
-  for (const Json& site : report.value("sites", Json::array())) {
-    if (site["is_critical"] == false) continue;
-    const bool holds_half = 2 * site["voters"].size() >= report["voters"].size();
-    warnings.push_back(fmt::format(
-        "the loss of site {} would stop the cluster: it has {} of the {} working voters. {}",
-        site["name"].get<std::string>(), site["working_voter_count"].dump(), report["working_voters"].size(),
-        holds_half ? "Place less than half of the voters in each site" : "Restore the voters of the other sites"));
-  }
-}
-
 std::string format_sites(const Json& report) {
   std::vector<std::string> parts;
   for (const Json& site : report.value("sites", Json::array()))

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <string>
-#include <vector>
 
 #include "cli/common_options.h"
 #include "protocol/placement.h"
@@ -11,7 +10,6 @@ namespace flatlog {
 
 // Adds `sites`, `leader_priorities` and `preferred_leader_id`. The arguments are the leader's.
 void add_sites_json(Json& report, const ReplicaStatus& status, const Placements& placements);
-void check_sites(const Json& report, std::vector<std::string>& warnings);
 // Returns whole lines, or nothing if no voter has a site and the leader is preferred.
 std::string format_sites(const Json& report);
 

@@ -89,10 +89,10 @@ ClusterView ClusterOperator::poll_views(const WaitCondition& find_obstacle, Nano
     if (std::ranges::none_of(nodes, has_answered) && std::ranges::any_of(nodes, is_rejected))
       throw_error("the nodes reject this command: {}", std::ranges::find_if(nodes, is_rejected)->error);
     client_.fetch_details(nodes, kMaxRoundTimeoutNs);
-    const auto leader = std::ranges::find(nodes, find_serving_leader(nodes), &NodeStatus::id);
+    ClusterView view(config_, std::move(nodes));
     std::string obstacle = "no leader serves";
-    if (leader != nodes.end() && leader->details && leader->status.applied_index >= last_index_) {
-      ClusterView view(std::move(nodes));
+    if (view.get_serving_leader_id() != 0 && view.get_leader_node().details &&
+        view.get_leader().applied_index >= last_index_) {
       obstacle = find_obstacle ? find_obstacle(view) : "";
       if (obstacle.empty()) return view;
     }

@@ -7,7 +7,6 @@
 #include <set>
 
 #include "base/logging.h"
-#include "client/endpoint.h"
 
 namespace flatlog {
 namespace {
@@ -30,9 +29,9 @@ SealGeneration draw_seal_generation() {
 
 }  // namespace
 
-ClusterSeal::ClusterSeal(Config config, const NodeStatuses& nodes, std::string_view certificate_name,
+ClusterSeal::ClusterSeal(Config config, const NodeStatuses& nodes, Network& network, Clock& clock,
                          Nanoseconds timeout_ns)
-    : timeout_ns_(timeout_ns), network_(create_client_network(config, certificate_name)) {
+    : timeout_ns_(timeout_ns), clock_(clock) {
   config.nodes.clear();  // It may lack a member that only the answers name.
   for (const NodeStatus& node : nodes) {
     if (!has_answered(node) || node.status.role == Role::kObserver) continue;
@@ -40,7 +39,7 @@ ClusterSeal::ClusterSeal(Config config, const NodeStatuses& nodes, std::string_v
     replica_ids_.push_back(node.id);
     has_voter_ = has_voter_ || node.status.role != Role::kLearner;
   }
-  client_.emplace(std::move(config), *network_, clock_);
+  client_.emplace(std::move(config), network, clock_);
 }
 
 void ClusterSeal::seal_replicas() {

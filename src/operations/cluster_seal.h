@@ -2,12 +2,9 @@
 #pragma once
 
 #include <map>
-#include <memory>
 #include <optional>
-#include <string_view>
 
 #include "operations/node_statuses.h"
-#include "os/linux_clock.h"
 #include "protocol/seal.h"
 
 namespace flatlog {
@@ -15,8 +12,8 @@ namespace flatlog {
 // Seals and unseals the replicas that answered in `nodes`. Observers count in no majority, and are left out.
 class ClusterSeal {
  public:
-  // Each change may take `timeout_ns`. `certificate_name` needs the role `admin`.
-  ClusterSeal(Config config, const NodeStatuses& nodes, std::string_view certificate_name, Nanoseconds timeout_ns);
+  // Each change may take `timeout_ns`. `network` has the role `admin`. It and `clock` outlive this object.
+  ClusterSeal(Config config, const NodeStatuses& nodes, Network& network, Clock& clock, Nanoseconds timeout_ns);
 
   // Returns once no replica takes part in consensus, even after a restart. Throws Error, and may then have sealed some.
   void seal_replicas();
@@ -38,8 +35,7 @@ class ClusterSeal {
 
   std::vector<ReplicaId> replica_ids_;
   Nanoseconds timeout_ns_;
-  LinuxClock clock_;
-  std::unique_ptr<Network> network_;
+  Clock& clock_;
   std::optional<AdminClient> client_;
   bool has_voter_ = false;
   SealGeneration own_generation_ = 0;                // What seal_replicas gives to a replica without a seal.

@@ -2,15 +2,48 @@
 
 #include <fmt/format.h>
 
+#include <tuple>
+
 #include "base/check.h"
+#include "client/recovery_advice.h"
+#include "protocol/type_names.h"
 
 namespace flatlog {
+namespace {
 
-ClusterView::ClusterView(NodeStatuses nodes)
+// Returns the leader of the latest term if deleted files keep it from committing its first entry, or else 0.
+ReplicaId find_blocked_leader(const NodeStatuses& nodes) {
+  const NodeStatus& leader = *std::ranges::max_element(nodes, {}, [](const NodeStatus& node) {
+    return std::tuple(has_answered(node), node.status.term, node.status.role == Role::kLeader);
+  });
+  const ReplicaStatus& status = leader.status;
+  if (status.role != Role::kLeader || status.recovery_state != RecoveryState::kVerified ||
+      status.commit_index == status.last_index || !leader.details ||
+      leader.details->result_state != ResultState::kConsistent) {
+    return 0;
+  }
+  const std::size_t deleted_count = std::ranges::count_if(
+      nodes, [&](const NodeStatus& node) { return status.membership.has_voter(node.id) && has_deleted_file(node); });
+  const std::size_t working_count =
+      std::ranges::count_if(status.peers, [&](const PeerStatus& peer) { return is_working_voter(status, peer); });
+  const std::size_t quorum_size = status.membership.get_quorum_size();
+  return working_count < quorum_size && working_count + deleted_count >= quorum_size ? leader.id : 0;
+}
+
+}  // namespace
+
+ClusterView::ClusterView(const Config& config, NodeStatuses nodes, const StateMachineType* type)
     : nodes_(std::move(nodes)),
-      leader_index_(std::ranges::find(nodes_, find_serving_leader(nodes_), &NodeStatus::id) - nodes_.begin()) {
-  CHECK(leader_index_ < nodes_.size() && nodes_[leader_index_].details);
-  leader_details_ = nodes_[leader_index_].details.value_or(StatusDetails());
+      serving_leader_id_(find_serving_leader(nodes_)),
+      leader_id_(serving_leader_id_ != 0 ? serving_leader_id_ : find_blocked_leader(nodes_)) {
+  for (const NodeStatus& node : nodes_) {
+    const StatusDetails details = node.details.value_or(StatusDetails());
+    types_.push_back(type != nullptr ? *type : decode_names(details.names));
+    if (node.id == leader_id_) leader_details_ = details;
+  }
+  for (const NodeConfig& node : config.nodes) {
+    if (node.is_observer) observer_ids_.push_back(node.id);
+  }
 }
 
 const NodeStatus* ClusterView::find_node(ReplicaId id) const {
@@ -18,9 +51,45 @@ const NodeStatus* ClusterView::find_node(ReplicaId id) const {
   return node != nodes_.end() && has_answered(*node) ? &*node : nullptr;
 }
 
-bool ClusterView::is_working(ReplicaId id) const {
+std::vector<DetailedNode> ClusterView::list_detailed_nodes(NodeSet set) const {
+  std::vector<DetailedNode> nodes;
+  for (const NodeStatus& node : nodes_) {
+    if (node.details && (set == NodeSet::kAll || is_observer(node.id) == (set == NodeSet::kObservers)))
+      nodes.push_back({node.id, node.status, *node.details, get_type(node.id)});
+  }
+  return nodes;
+}
+
+const StateMachineType& ClusterView::get_type(ReplicaId id) const {
+  return types_.at(std::ranges::find(nodes_, id, &NodeStatus::id) - nodes_.begin());
+}
+
+std::string ClusterView::explain_missing_leader() const {
+  if (has_leader()) {
+    return fmt::format(
+        "replica {} is elected, but cannot serve until a majority of the voters runs without deleted files",
+        leader_id_);
+  }
+  if (std::ranges::any_of(nodes_, has_answered)) return advise_on_recovery(nodes_);
+  return fmt::format("no node answers ({}); check that `flatlog serve` runs with this configuration",
+                     nodes_.front().error);
+}
+
+const NodeStatus& ClusterView::get_leader_node() const {
+  CHECK(has_leader());
+  return *find_node(leader_id_);
+}
+
+PeerStatus ClusterView::get_peer(ReplicaId id) const {
   const auto* const peer = std::ranges::find(get_leader().peers, id, &PeerStatus::id);
-  return peer != get_leader().peers.end() && is_working_member(*peer);
+  return peer != get_leader().peers.end() ? *peer : PeerStatus();
+}
+
+bool ClusterView::is_working(ReplicaId id) const { return is_working_member(get_peer(id)); }
+
+bool ClusterView::is_partitioned(ReplicaId id) const {
+  const NodeStatus* node = find_node(id);
+  return node == nullptr || node->status.leader_id != leader_id_ || get_peer(id).is_answering == 0;
 }
 
 bool ClusterView::is_drained(ReplicaId id) const {
@@ -44,6 +113,12 @@ std::vector<ReplicaId> ClusterView::list_voters() const {
   for (const Member& member : get_membership().get_members()) {
     if (member.is_voter != 0) ids.push_back(member.id);
   }
+  return ids;
+}
+
+std::vector<ReplicaId> ClusterView::list_working_voters() const {
+  std::vector<ReplicaId> ids = list_voters();
+  std::erase_if(ids, [this](ReplicaId id) { return !is_working(id); });
   return ids;
 }
 

@@ -59,8 +59,7 @@ void check_majority_is_lost(const NodeStatuses& nodes, RemoteLog& log) {
 
 }  // namespace
 
-NodeStatuses check_cluster_has_stopped(const Config& config, AdminClient& client) {
-  RemoteLog log(config);
+NodeStatuses check_cluster_has_stopped(AdminClient& client, RemoteLog& log) {
   NodeStatuses nodes = client.get_statuses(kSurvivorStatusTimeoutNs);
   check_majority_is_lost(nodes, log);
   std::vector<NodeConfig> answering_nodes;

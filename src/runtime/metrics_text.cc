@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/metrics_writer.h"
-#include "runtime/status_values.h"
+#include "client/status_values.h"
 
 namespace flatlog {
 namespace {

@@ -109,7 +109,7 @@ TEST_F(SealTest, LoserOfTwoRecoveriesKeepsTheSealAndAdvisesNoUnseal) {
   const Config& config = get_nodes().get_config();
   LinuxClock clock;
   const std::unique_ptr<Network> network = create_client_network(config, "admin");
-  ClusterSeal loser(config, AdminClient(config, *network, clock).get_statuses(kTimeoutNs), "admin", kTimeoutNs);
+  ClusterSeal loser(config, AdminClient(config, *network, clock).get_statuses(kTimeoutNs), *network, clock, kTimeoutNs);
   loser.seal_replicas();
   ASSERT_THAT(run_recover(), Succeeds());
   EXPECT_THAT([&] { loser.confirm_seal(); },

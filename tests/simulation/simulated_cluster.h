@@ -54,6 +54,7 @@ class SimulatedCluster {
   std::deque<SimulatedNode>& get_nodes() { return nodes_; }
   // Its calls block, on a Fiber or on the test's own stack.
   AdminClient create_admin_client() { return {config_, admin_endpoint_, admin_clock_}; }
+  Network& get_admin_network() { return admin_endpoint_; }
   Clock& get_admin_clock() { return admin_clock_; }
   SimulatedClient& add_client(const SimulatedClientOptions& options = {});
   SimulatedSubscriber& add_subscriber();

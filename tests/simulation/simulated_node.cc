@@ -126,7 +126,8 @@ void SimulatedNode::start_process() {
   }
   ++start_count_;
   process_ = std::make_unique<Process>(*this);
-  save_membership_record();
+  process_->tasks.seal.generation = seal_generation_;
+  save_state_records();
   process_->endpoint.set_activity_callback([this] { request_poll(); });
   process_->fibers.emplace_back(scheduler_, [this, &replica = process_->replica] {
     if (run_guarded([&] { replica.recover(); })) start_threads();
@@ -287,12 +288,14 @@ void SimulatedNode::replace_disk(const DiskImage& image) {
 HostImage SimulatedNode::leave_host() {
   crash_process();
   return {disk_.copy_image(),  marker_,        clock_.get_monotonic_ns() - scheduler_.get_now_ns(),
-          min_verified_index_, host_identity_, membership_record_};
+          min_verified_index_, host_identity_, membership_record_,
+          seal_generation_};
 }
 
 HostImage SimulatedNode::move_to_new_host(const DiskImage& disk) {
   HostImage host = leave_host();
   membership_record_ = {};
+  seal_generation_ = 0;
   host_identity_.directory_hash = scheduler_.get_random()();
   lose_power();
   replace_disk(disk);
@@ -304,6 +307,7 @@ void SimulatedNode::return_to_host(const HostImage& host) {
   marker_ = host.marker;
   host_identity_ = host.identity;
   membership_record_ = host.membership_record;
+  seal_generation_ = host.seal_generation;
   environment_.history.record_log_time_loss(id_);
   if (environment_.network.is_host_powered_off(id_)) environment_.network.power_on_host(id_);
   clock_.set_monotonic_offset(host.monotonic_offset_ns);
@@ -386,7 +390,7 @@ void SimulatedNode::record_status() {
   }
   if (scheduler_.get_now_ns() < process_->next_status_time_ns) return;
   process_->next_status_time_ns = scheduler_.get_now_ns() + 2 * process_->config.heartbeat_interval_ns;
-  save_membership_record();
+  save_state_records();
   process_->replica.enforce_revocations();
   const ReplicaStatus status = get_status();
   history.record_status(status);
@@ -397,7 +401,8 @@ void SimulatedNode::record_status() {
                    status.durable_index, min_verified_index_);
 }
 
-void SimulatedNode::save_membership_record() {
+void SimulatedNode::save_state_records() {
+  process_->tasks.seal.saved_generation = seal_generation_ = process_->tasks.seal.generation;
   if (!environment_.options.keeps_membership_records) return;
   const MembershipRecord founding_record{.rank = environment_.config.get_founding_membership().get_rank()};
   membership_record_ = std::ranges::max(

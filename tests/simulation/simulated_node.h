@@ -46,6 +46,7 @@ struct HostImage {
   Index min_verified_index = 0;
   HostIdentity identity;
   MembershipRecord membership_record;
+  SealGeneration seal_generation = 0;
 };
 
 class SimulatedNode {
@@ -135,7 +136,7 @@ class SimulatedNode {
   bool poll_agents();
   void schedule_idle_poll();
   void record_status();
-  void save_membership_record();
+  void save_state_records();
   void record_disk_content();
   void handle_exit();
 
@@ -158,6 +159,7 @@ class SimulatedNode {
   std::vector<ReplicaId> omitted_ids_;
   std::uint64_t executable_id_ = 0;
   MembershipRecord membership_record_;  // In the state directory of the current host.
+  SealGeneration seal_generation_ = 0;  // The same.
   Index min_verified_index_ = 0;        // A replica that rebooted is verified only by an entry created afterwards.
   Index last_index_at_exit_ = 0;
   bool is_polling_ = false;

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "cli/status_details_json.h"
 #include "flatlog/ledger.h"
 #include "protocol/type_names.h"
 
@@ -23,7 +22,12 @@ class StatusHealthTest : public testing::Test {
     for (ReplicaId id = 1; id <= 3; ++id) {
       nodes_.push_back(
           {.id = id,
-           .status = {.settings = settings},
+           .reachability = Reachability::kAnswered,
+           .status = {.id = id,
+                      .leader_id = 1,
+                      .recovery_state = RecoveryState::kVerified,
+                      .is_serving = id == 1,
+                      .settings = settings},
            .details = StatusDetails{.version = {"0.3.0"},
                                     .local_settings = settings,
                                     .host = {.snapshot_disk = {3 * kGibibyte, 9 * kGibibyte},
@@ -41,17 +45,31 @@ class StatusHealthTest : public testing::Test {
   void set_unreachable(ReplicaId id) { nodes_.at(id - 1) = {.id = id}; }
   void set_version_0_1(ReplicaId id) { nodes_.at(id - 1) = {.id = id, .is_version_0_1 = true}; }
 
-  std::vector<std::string> get_warnings(ReplicaId observer_id = 0) {
-    Json report = {{"leader_id", 1}, {"observers", Json::array()}};
-    for (const NodeStatus& node : nodes_) {
-      Json& element = report[node.id == observer_id ? "observers" : "replicas"].emplace_back(
-          make_details_json(node, &get_ledger_type()));
-      element.update({{"id", node.id}, {"applied_index", 1}});
+  ReplicaStatus& get_status(ReplicaId id) { return nodes_.at(id - 1).status; }
+
+  // Makes the first `count` nodes working voters in the status of the leader, node 1.
+  void set_voter_count(ReplicaId count) {
+    ReplicaStatus& leader = get_status(1);
+    leader.membership.member_count = count;
+    for (ReplicaId id = 1; id <= count; ++id) {
+      leader.membership.members[id - 1] = {.id = id, .is_voter = 1};
+      leader.peers[id - 1] = {.id = id, .recovery_state = RecoveryState::kVerified, .is_answering = 1};
     }
-    if (observer_id != 0) report["tables"]["max_sessions"] = report["tables"]["max_card_records"] = Json::object();
-    add_health_json(report, kNowS);
-    EXPECT_EQ(format_health(report).find("WARNING") == std::string::npos, report["warnings"].empty());
-    return report["warnings"];
+  }
+
+  void delete_file(ReplicaId id) {
+    get_details(id).has_deleted_file = 1;
+    get_status(1).peers[id - 1].flags = PeerStatus::kImpairedFlag;
+  }
+
+  std::vector<std::string> get_warnings(ReplicaId observer_id = 0) {
+    Config config;
+    config.nodes.push_back({.id = observer_id, .is_observer = true});
+    const ClusterView view(config, nodes_, &get_ledger_type());
+    const ClusterHealth health = assess_health(view, kNowS);
+    EXPECT_EQ(format_health(view, health).find("WARNING") == std::string::npos, health.warnings.empty());
+    EXPECT_EQ(make_health_json(health)["warnings"], Json(health.warnings));
+    return health.warnings;
   }
 
  private:
@@ -134,17 +152,39 @@ TEST_F(StatusHealthTest, DiskNeedsRoomForAnotherSnapshot) {
   EXPECT_THAT(get_warnings(), ElementsAre(HasSubstr("node 2 has 3.0 GiB free for snapshots, which have 2.5 GiB")));
 }
 
-TEST(StatusAdviceTest, WriterThatWaitsForLogSpaceIsNoStalledDisk) {
+TEST_F(StatusHealthTest, WriterThatWaitsForLogSpaceIsNoStalledDisk) {
+  set_voter_count(1);
+  get_status(1).peers[0].flags = PeerStatus::kDiskStalledFlag | PeerStatus::kImpairedFlag;
   for (const std::uint64_t free_bytes : {0, 4096}) {
-    Json node = make_details_json({.id = 1}, &get_ledger_type());
-    node.update({{"id", 1}, {"reachable", true}, {"disk_stalled", true}, {"log_free_bytes", free_bytes}});
-    Json report = {{"replicas", Json::array({node})}, {"observers", Json::array()}};
+    get_status(1).log_free_bytes = free_bytes;
     for (const bool has_leader : {false, true}) {
-      if (has_leader) report.update({{"voters", {1}}, {"working_voters", Json::array()}});
-      add_health_json(report, kNowS);
-      EXPECT_THAT(report["warnings"].dump(), HasSubstr(free_bytes == 0 ? "full" : "stalled"));
+      get_status(1).is_serving = has_leader ? 1 : 0;
+      EXPECT_THAT(get_warnings(), ElementsAre(HasSubstr(free_bytes == 0 ? "full" : "stalled")));
     }
   }
+}
+
+TEST_F(StatusHealthTest, VoterWithADeletedFileIsRestartedOnlyIfTheOthersCanRebuildIt) {
+  const auto has_advice = [](const char* text) { return testing::Contains(HasSubstr(text)); };
+  set_voter_count(3);
+  delete_file(2);
+  EXPECT_THAT(get_warnings(), has_advice("restart one such node at a time"));
+  delete_file(3);
+  EXPECT_THAT(get_warnings(), has_advice("restart one such node at a time"));
+  get_status(3).leader_id = 0;
+  EXPECT_THAT(get_warnings(), has_advice("voter 3 has a deleted file and is cut off"));
+  EXPECT_THAT(get_warnings(), has_advice("restart no such voter until"));
+  set_voter_count(2);
+  delete_file(2);
+  EXPECT_THAT(get_warnings(), has_advice("no majority could rebuild it"));
+  get_status(1).is_serving = 0;
+  EXPECT_THAT(get_warnings(), has_advice("restart no such voter until"));
+}
+
+TEST_F(StatusHealthTest, ObserverWithALowerLimitIsNamed) {
+  get_details(3).local_settings.max_sessions = 4;
+  get_details(2).max_state_machine_version = 1;
+  EXPECT_THAT(get_warnings(3), ElementsAre(HasSubstr("lower max_sessions"), HasSubstr("lower max_version")));
 }
 
 TEST(StatusDetailsTest, ShorterAndLongerPayloadsAreDecoded) {

@@ -1,4 +1,4 @@
-#include "runtime/status_values.h"
+#include "client/status_values.h"
 
 #include <fmt/format.h>
 
@@ -14,22 +14,22 @@ std::vector<NamedSetting> list_settings(const ReplicaStatus& status, const Statu
                                         const StateMachineType* type) {
   const ClusterSettings& local = details.local_settings;
   const ClusterSettings& logged = status.settings;
-  std::vector<NamedSetting> settings = {{"max_sessions", local.max_sessions, logged.max_sessions},
-                                        {"max_window_slots", local.max_window_slots, logged.max_window_slots}};
+  std::vector<NamedSetting> settings = {{"max_sessions", local.max_sessions, logged.max_sessions, true},
+                                        {"max_window_slots", local.max_window_slots, logged.max_window_slots, true}};
   // The node's version may lack a setting of `type`. Versions before 0.3.0 report no names.
   const StateMachineType node_type =
       type != nullptr && details.names == EncodedNames{} ? *type : decode_names(details.names);
-  const auto add_logged_settings = [&](auto names, auto values, std::string_view unnamed_prefix) {
+  const auto add_logged_settings = [&](auto names, auto values, bool is_capacity) {
     for (std::size_t index = 0; index < (local.state_machine.*values).size(); ++index) {
       NamedSetting setting{type == nullptr ? "" : (type->*names)[index], (local.state_machine.*values)[index],
-                           (logged.state_machine.*values)[index]};
+                           (logged.state_machine.*values)[index], is_capacity};
       if ((setting.key.empty() || (node_type.*names)[index].empty()) && setting.configured_value == 0) continue;
-      if (setting.key.empty()) setting.key = fmt::format("{}_{}", unnamed_prefix, index);
+      if (setting.key.empty()) setting.key = fmt::format("{}_{}", is_capacity ? "capacity" : "parameter", index);
       settings.push_back(setting);
     }
   };
-  add_logged_settings(&StateMachineType::capacity_names, &StateMachineSettings::capacities, "capacity");
-  add_logged_settings(&StateMachineType::parameter_names, &StateMachineSettings::parameters, "parameter");
+  add_logged_settings(&StateMachineType::capacity_names, &StateMachineSettings::capacities, /*is_capacity=*/true);
+  add_logged_settings(&StateMachineType::parameter_names, &StateMachineSettings::parameters, /*is_capacity=*/false);
   const auto add_node_setting = [&](const char* key, std::uint64_t value) { settings.push_back({key, value, value}); };
   const NodeSettings& node = details.node_settings;
   add_node_setting("max_connections", node.max_connections);

@@ -15,6 +15,7 @@ struct NamedSetting {
   std::string key;                     // As in cluster.toml.
   std::uint64_t configured_value = 0;  // In the node's file when it started.
   std::uint64_t effective_value = 0;   // 0 if it takes effect through the log, and the log has no settings yet.
+  bool is_capacity = false;            // It is the size of a table.
 };
 
 // Returns the settings that all members should have in common. `type` may be null.

@@ -1,0 +1,152 @@
+// `backup` and `recover` against a simulated cluster. Only the backup's own files are real.
+#include <gmock/gmock.h>
+
+#include "archive/archive_reader.h"
+#include "backup/backup.h"
+#include "operations/stopped_cluster.h"
+#include "os/scoped_directory.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace flatlog {
+namespace {
+
+namespace fs = std::filesystem;
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr Nanoseconds kTimeoutNs = 10 * kSecond;
+constexpr std::uint64_t kSeedCount = 8;
+
+// It only reads the backup.
+class FakeReplacement final : public ReplacementCluster {
+ public:
+  explicit FakeReplacement(fs::path backup_directory) : backup_directory_(std::move(backup_directory)) {}
+
+  fs::path create_files() override { return backup_directory_; }
+  Index restore_log(const RestoreOptions& options) override {
+    if (before_restore) before_restore();
+    return ArchiveReader(options.source_directories).read_end().index;
+  }
+  void discard_files() override { fs::remove_all(backup_directory_); }
+
+  std::function<void()> before_restore;
+
+ private:
+  fs::path backup_directory_;
+};
+
+class DisasterScenario : public Scenario {
+ protected:
+  [[nodiscard]] fs::path get_backup_directory() const { return directory_.get_path() / "backup"; }
+
+  RemoteLog open_log() {
+    SimulatedCluster& cluster = get_cluster();
+    return {cluster.get_config(), cluster.get_admin_network(), cluster.get_admin_clock(),
+            static_cast<std::uint32_t>(cluster.get_scheduler().get_random()())};
+  }
+
+  RecoveryResult recover_log(const ReplicaIds& survivor_ids, const ReplicaIds& lost_ids) {
+    RemoteLog log = open_log();
+    return StoppedCluster(log, get_cluster().get_admin_network(), kTimeoutNs)
+        .recover_log(survivor_ids, {.lost_replica_ids = lost_ids}, replacement);
+  }
+
+  // Submits commands during a random time, and during `body`.
+  void run_under_load(const std::function<void()>& body) {
+    Scheduler& scheduler = get_cluster().get_scheduler();
+    const Fiber load(scheduler, [&] {
+      for (;; advance_time(2 * kMillisecond)) get_client().submit_command();
+    });
+    advance_time(draw_uniform<Nanoseconds>(scheduler.get_random(), 10 * kMillisecond, 2 * kSecond));
+    body();
+  }
+
+  // Expects, and then deletes, a backup that has the first `command_count` commands that any replica has applied.
+  void expect_commands_in_backup(const BackupResult& backup, std::size_t command_count) {
+    const ArchiveReader reader(std::array{get_backup_directory()});
+    reader.verify_snapshots(0, kMaxIndex);
+    std::map<Index, std::vector<std::byte>> payloads;
+    reader.read_entries(backup.snapshot_index + 1, kMaxIndex, std::nullopt, [&](const Entry& entry) {
+      payloads[entry.header.index].assign(entry.payload.begin(), entry.payload.end());
+    });
+    ASSERT_GT(command_count, 1);
+    for (const AppliedCommand& command : std::span(get_history().get_applied_commands()).first(command_count)) {
+      if (command.index <= backup.snapshot_index) continue;
+      ASSERT_EQ(payloads[command.index], get_history().get_payload(command.id)) << "index=" << command.index;
+    }
+    fs::remove_all(get_backup_directory());
+  }
+
+  std::size_t count_applied_commands() { return get_history().get_applied_commands().size(); }
+
+ private:
+  ScopedDirectory directory_{create_unique_directory(fs::temp_directory_path(), "flatlog-disaster-")};
+
+ protected:
+  FakeReplacement replacement{get_backup_directory()};
+};
+
+TEST_F(DisasterScenario, BackupDuringALeaderFailureHasEveryEarlierCommand) {
+  for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    SCOPED_TRACE(seed);
+    start_cluster({.seed = seed});
+    run_under_load([&] {
+      const std::size_t command_count = count_applied_commands();
+      Scheduler& scheduler = get_cluster().get_scheduler();
+      const Fiber fault(scheduler, [&] {
+        advance_time(draw_uniform<Nanoseconds>(scheduler.get_random(), 1, 20 * kMillisecond));
+        crash_nodes({1});
+      });
+      RemoteLog log = open_log();
+      expect_commands_in_backup(create_backup(log, get_backup_directory(), {.lost_replica_ids = {1}}), command_count);
+    });
+  }
+}
+
+TEST_F(DisasterScenario, RecoveryHasEveryCommandThatASurvivorStoredAndSealsTheOldCluster) {
+  bool has_unconfirmed_entries = false;
+  for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    SCOPED_TRACE(seed);
+    start_cluster({.seed = seed, .replica_count = 3});
+    crash_nodes({2});  // So replica 3 stores every committed entry.
+    run_under_load([&] { power_off_nodes({1}); });
+    const std::size_t command_count = count_applied_commands();
+    const RecoveryResult result = recover_log({3}, {1, 2});
+    EXPECT_THAT(result.backup.node_ids, ElementsAre(3));
+    EXPECT_EQ(result.restore.last_index, result.backup.last_index);
+    has_unconfirmed_entries |= result.backup.last_index > result.backup.commit_index;
+    expect_commands_in_backup(result.backup, command_count);
+
+    crash_nodes({3});
+    start_nodes({3, 2});
+    expect_no_service();
+    EXPECT_EQ(get_status(2).wait_reason, WaitReason::kSealed);
+  }
+  EXPECT_TRUE(has_unconfirmed_entries);
+}
+
+TEST_F(DisasterScenario, RecoveryRefusesAClusterThatCanStillCommit) {
+  start_cluster({.replica_count = 3});
+  crash_nodes({1});
+  EXPECT_THAT([&] { recover_log({2, 3}, {1}); }, ThrowsMessage<Error>(HasSubstr("has not lost its majority")));
+  start_nodes({1});
+  converge_cluster();
+}
+
+TEST_F(DisasterScenario, FailedRecoveryDiscardsItsFilesAndEndsItsSeal) {
+  start_cluster({.replica_count = 3});
+  crash_nodes({1, 2});
+  replacement.before_restore = [&] {
+    EXPECT_EQ(get_status(3).wait_reason, WaitReason::kSealed);
+    throw_error("the disk is full");
+  };
+  EXPECT_THAT([&] { recover_log({3}, {1, 2}); }, ThrowsMessage<Error>(HasSubstr("the disk is full")));
+  EXPECT_FALSE(fs::exists(get_backup_directory()));
+  start_nodes({1, 2});
+  converge_cluster();
+}
+
+}  // namespace
+}  // namespace flatlog
