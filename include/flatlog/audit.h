@@ -21,6 +21,7 @@ struct AuditSource {
   ReplicaId node_id = 0;
   Nanoseconds unavailable_timeout_ns = SubscriberOptions().unavailable_timeout_ns;
   std::function<void(const Disconnect&)> on_disconnect;
+  std::string certificate_name = SubscriberOptions().certificate_name;
 };
 
 enum class AuditEventType : std::uint8_t { kCommand = 1, kExpiry = 2 };
@@ -33,6 +34,7 @@ struct AuditEvent {
   Bytes result;                // kCommand: the bytes of the client's reply, for ledger::decode_result.
   ledger::Expiry expiry;       // kExpiry.
   std::uint64_t checksum = 0;  // The previous_checksum of the position after this event's entry.
+  Term term = 0;
 };
 
 // Applies the log to its own copy of the ledger, from a snapshot below first_index. Not thread-safe. It remains
@@ -41,8 +43,8 @@ class AuditReader {
  public:
   // Both indexes are inclusive. Throws Error for invalid arguments. Connects on first use.
   explicit AuditReader(AuditSource source, Index first_index = 1, Index last_index = kMaxIndex);
-  // Continues at a position that get_position returned.
-  AuditReader(AuditSource source, ReadPosition position, Index last_index = kMaxIndex);
+  // Continues at a position that get_position returned. With ReadPosition(), it finds `start` as a Subscriber does.
+  AuditReader(AuditSource source, ReadPosition position, Index last_index = kMaxIndex, const StartPoint& start = {});
   ~AuditReader();
   AuditReader(AuditReader&& other) noexcept;
   AuditReader& operator=(AuditReader&& other) noexcept;

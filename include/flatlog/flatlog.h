@@ -348,15 +348,26 @@ bool flatlog_card_decode_batch(const void* bytes, size_t size_bytes, flatlog_car
 // reading fails and closing leaves the parent's subscription intact.
 typedef struct flatlog_subscription flatlog_subscription;
 
+// Where a subscription starts that has no saved position. A first_index above 1 takes precedence.
+enum flatlog_start {
+  FLATLOG_START_POSITION = 0,
+  FLATLOG_START_EARLIEST = 1,  // The oldest entry that a node or an archive has at the first read.
+  FLATLOG_START_LATEST = 2,    // After every command that was acknowledged before flatlog_subscription_open.
+  FLATLOG_START_TIME = 3,      // The first entry whose log time is at least start_timestamp_ns.
+};
+
 typedef struct flatlog_subscription_options {
   uint64_t first_index;            // Default 1.
   uint64_t last_index;             // Inclusive. By default the subscription never finishes.
-  int64_t unavailable_timeout_ns;  // Default 10 s.
+  int64_t unavailable_timeout_ns;  // Default 10 s. With INT64_MAX, reads retry without a limit.
   // Also deliver each ledger command's result and each expiry. The subscription then keeps a copy of the ledger.
   uint32_t includes_results;
-  uint32_t reserved_word;
+  uint32_t start;              // A flatlog_start.
   uint64_t previous_checksum;  // Saved together with first_index. Without it, any log that is long enough is accepted.
-  uint32_t reserved[6];
+  int64_t start_timestamp_ns;  // With FLATLOG_START_TIME; since the Unix epoch.
+  // Archives and backups of the cluster, followed by NULL. They supply the entries that no node retains.
+  const char* const* archive_directories;
+  const char* certificate_name;  // With TLS, NAME.pem and NAME.key in the TLS directory. Default "subscriber".
 } flatlog_subscription_options;
 
 enum flatlog_event_type { FLATLOG_EVENT_COMMAND = 1, FLATLOG_EVENT_EXPIRY = 2 };
@@ -386,7 +397,29 @@ typedef struct flatlog_event {
   uint64_t expiry_overdraft;  // By how much the account's available amount is below 0. expiry.available is then 0.
 } flatlog_event;
 
-// Connects on first use. With TLS it presents the certificate "subscriber". Returns NULL on failure.
+// The log entry of an event.
+typedef struct flatlog_entry_id {
+  uint64_t term;
+  uint64_t checksum;  // The previous_checksum of the position after the entry.
+} flatlog_entry_id;
+
+// Its pointers are valid until the next read.
+typedef struct flatlog_subscription_status {
+  // With FLATLOG_ERROR_INDEX_BEYOND_LOG, the end of the log. Otherwise the highest commit index that a node has
+  // reported, or 0 with includes_results.
+  uint64_t commit_index;
+  const char* last_disconnect;  // Why a stream from a node last ended, or an empty string.
+  // If the last read failed with FLATLOG_ERROR_NOT_RETAINED: the nodes that may still retain the entry.
+  const uint32_t* unanswered_node_ids;
+  uint32_t unanswered_node_count;
+  // The last read failed with FLATLOG_ERROR_UNAVAILABLE because every node refuses the certificate or the cluster id.
+  uint32_t is_rejected;
+  uint32_t reserved[8];
+} flatlog_subscription_status;
+
+// With archive_directories, `config_path` may be NULL, and the subscription then finishes at their end. Connects on
+// first use, except to find the position of FLATLOG_START_LATEST or FLATLOG_START_TIME, for which it waits at most 10 s
+// without a node. Returns NULL on failure.
 flatlog_subscription* flatlog_subscription_open(const char* config_path, const flatlog_subscription_options* options,
                                                 flatlog_error* error);
 
@@ -394,6 +427,11 @@ flatlog_subscription* flatlog_subscription_open(const char* config_path, const f
 // after `timeout_ns` or once the subscription is finished. Returns -1 on failure, after which it may be called again.
 int64_t flatlog_subscription_read(flatlog_subscription* subscription, const flatlog_event** events, int64_t timeout_ns,
                                   flatlog_error* error);
+
+// Returns one element for each event of the last read, valid until the next read.
+const flatlog_entry_id* flatlog_subscription_get_entry_ids(const flatlog_subscription* subscription);
+
+void flatlog_subscription_get_status(const flatlog_subscription* subscription, flatlog_subscription_status* status);
 
 // Returns true once every entry up to last_index was read.
 bool flatlog_subscription_is_finished(const flatlog_subscription* subscription);

@@ -27,6 +27,24 @@ struct ReadPosition {
   bool operator==(const ReadPosition&) const = default;
 };
 
+enum class StartMode : std::uint8_t {
+  kPosition = 0,
+  kEarliest = 1,  // The oldest entry that a node or an archive has at the first read.
+  kLatest = 2,    // After every command that was acknowledged before the reader was created.
+  kTime = 3,      // The first entry whose log time is at least timestamp_ns.
+};
+
+// Where a reader starts that has no saved position. Any position other than ReadPosition() takes precedence.
+struct StartPoint {
+  StartMode mode = StartMode::kPosition;
+  Nanoseconds timestamp_ns = 0;  // With kTime; since the Unix epoch.
+
+  // No entry with an earlier log time is delivered.
+  [[nodiscard]] Nanoseconds get_min_timestamp_ns() const {
+    return mode == StartMode::kTime ? timestamp_ns : std::numeric_limits<Nanoseconds>::min();
+  }
+};
+
 // Why a stream from one node ended.
 enum class DisconnectReason : std::uint8_t {
   // Sent by the node.
@@ -55,12 +73,14 @@ struct Disconnect {
   std::string message;  // Names the node and the cause.
 };
 
-// No node that answers retains the next entry. That includes the indexes that a restore lost, which the restored
-// cluster never uses.
+// No archive and no node that answers retains the next entry. That includes the indexes that a restore lost, which the
+// restored cluster never uses.
 class IndexNotRetained : public Error {
  public:
   IndexNotRetained(Index requested_index, Index first_available_index, std::vector<ReplicaId> unanswered_node_ids = {},
                    std::string_view causes = {});
+  IndexNotRetained(const std::string& message, Index first_available_index)
+      : Error(message), first_available_index_(first_available_index) {}
   [[nodiscard]] Index get_first_available_index() const { return first_available_index_; }
   // The members and observers that may still retain the entry. If there are any, a later read may return it.
   [[nodiscard]] const std::vector<ReplicaId>& get_unanswered_node_ids() const { return unanswered_node_ids_; }
@@ -80,16 +100,23 @@ class IndexBeyondLog : public Error {
   Index commit_index_;
 };
 
-// The cluster's log does not continue the reader's position.
+// The cluster's log, or an archive, does not continue the reader's position.
 class LogConflict : public Error {
  public:
   explicit LogConflict(Index last_index);
+  explicit LogConflict(const std::string& message) : Error(message) {}
 };
 
 // No node could serve the subscription for unavailable_timeout_ns, or all rejected the handshake.
 class ClusterUnavailable : public Error {
  public:
   using Error::Error;
+};
+
+// Every node refuses the certificate or the cluster id.
+class SubscriberRejected : public ClusterUnavailable {
+ public:
+  using ClusterUnavailable::ClusterUnavailable;
 };
 
 struct SubscriberOptions {
@@ -103,18 +130,25 @@ struct SubscriberOptions {
   // and first_index is 1.
   const StateMachineType* state_machine_type = nullptr;
   std::uint64_t previous_checksum = 0;  // With first_index, a saved ReadPosition.
+  StartPoint start = {};
+  // Archives and backups of the cluster. They supply the entries that no node retains.
+  std::vector<std::filesystem::path> archive_directories = {};
+  std::string certificate_name = "subscriber";  // With TLS, NAME.pem and NAME.key in the TLS directory.
 };
 
 struct CommittedCommand {
   CommandContext context;  // Indexes increase, and skip the entries that are not commands.
   Bytes payload;
   std::uint64_t checksum = 0;  // The previous_checksum of the position after this command.
+  Term term = 0;
 };
 
 // Not thread-safe. It remains usable after IndexNotRetained, IndexBeyondLog and ClusterUnavailable.
 class Subscriber {
  public:
-  // `config_path` is the cluster's cluster.toml. Throws Error for invalid options. Connects on first use.
+  // `config_path` is the cluster's cluster.toml, or empty to read only the archives. Throws Error for invalid options.
+  // Connects on first use, except to find the position of kLatest or kTime. That throws IndexNotRetained, and
+  // ClusterUnavailable after unavailable_timeout_ns or 10 s, whichever is less.
   explicit Subscriber(const std::filesystem::path& config_path, SubscriberOptions options = {});
   ~Subscriber();
   Subscriber(Subscriber&& other) noexcept;
@@ -125,7 +159,7 @@ class Subscriber {
   // IndexBeyondLog, LogConflict and ClusterUnavailable.
   std::span<const CommittedCommand> read_commands(Nanoseconds timeout_ns);
 
-  // True once every entry up to last_index was read.
+  // True once every entry up to last_index was read or, without config_path, the last entry of the archives.
   [[nodiscard]] bool is_finished() const;
   // A new subscriber with this first_index and previous_checksum continues without a gap or duplicate.
   [[nodiscard]] ReadPosition get_position() const;

@@ -271,6 +271,18 @@ ArchiveFile ArchiveReader::open_file(const ArchiveFileName& name, ArchiveFile::A
   return file;
 }
 
+std::vector<Index> ArchiveReader::get_base_indexes() const {
+  std::vector<Index> indexes(entry_files_.size());
+  std::ranges::transform(entry_files_, indexes.begin(), [](const EntryFile& file) { return file.name.base_index; });
+  return indexes;
+}
+
+Index ArchiveReader::find_entry_above(Index index) const {
+  const std::vector<Index> indexes = get_base_indexes();
+  const auto base_index = std::ranges::lower_bound(indexes, index);
+  return base_index == indexes.end() ? kMaxIndex : *base_index + 1;
+}
+
 EntryId ArchiveReader::load_snapshot(Index max_index, const std::function<void(SnapshotInput&)>& load_content) const {
   return read_snapshot(max_index, [&](const ArchiveHeader& /*header*/, SnapshotInput& input) { load_content(input); });
 }
@@ -498,7 +510,8 @@ Index ArchiveReader::read_entries(Index first_index, Index last_index, std::opti
 
 std::optional<Entry> ArchiveCursor::read_entry() {
   while (reader_ || open_next_file()) {
-    if (previous_ && previous_->index == reader_->get_last_id().index && !reader_->match_last_id(*previous_)) {
+    if (previous_ && !is_index_only(*previous_) && previous_->index == reader_->get_last_id().index &&
+        !reader_->match_last_id(*previous_)) {
       throw_error("entry {} in {} differs from that in the other files; use the files of one history", previous_->index,
                   file_->get_path().string());
     }

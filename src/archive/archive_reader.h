@@ -101,6 +101,11 @@ class ArchiveReader {
   }
   [[nodiscard]] Index get_first_index() const { return entry_files_.front().name.base_index + 1; }
 
+  // Of the .entries files, in ascending order.
+  [[nodiscard]] std::vector<Index> get_base_indexes() const;
+  // Returns the first index of the oldest .entries file that starts above `index`, or kMaxIndex.
+  [[nodiscard]] Index find_entry_above(Index index) const;
+
   // Returns the index of the oldest snapshot above `index`, or kMaxIndex.
   [[nodiscard]] Index find_snapshot_above(Index index) const {
     const auto snapshot = std::ranges::upper_bound(snapshot_files_, index, {}, &ArchiveFileName::base_index);
@@ -181,6 +186,7 @@ class ArchiveReader {
 class ArchiveCursor {
  public:
   // The entry at `first_index` must follow `previous`, if given. The checksum chain then replaces corrupt file headers.
+  // If `previous` has no term, the caller compares the first entry with it.
   ArchiveCursor(const ArchiveReader& archive, Index first_index, std::optional<EntryId> previous)
       : archive_(archive),
         access_(previous ? ArchiveFile::Access::kReadChain : ArchiveFile::Access::kRead),

@@ -18,17 +18,21 @@ constexpr Nanoseconds kMaxReplayOverrunNs = 20 * kMillisecond;
 
 class AuditReader::Implementation {
  public:
-  Implementation(AuditSource source, ReadPosition position, Index last_index)
+  Implementation(AuditSource source, const ReadPosition& position, Index last_index, const StartPoint& start)
       : type_(ledger::make_observed_type([this](const ledger::Expiry& expiry) { expiries_.push_back(expiry); })),
         replay_(std::move(source), type_),
-        first_index_(position.next_index),
-        position_(position),
-        unverified_checksum_(position.previous_checksum) {
+        position_(replay_.find_start_position(start, position)),
+        first_index_(position_.next_index),
+        is_empty_(first_index_ > last_index),
+        min_timestamp_ns_(start.get_min_timestamp_ns()),
+        unverified_checksum_(position_.previous_checksum) {
     replay_.set_range(first_index_ - 1, last_index);
+    if (start.mode == StartMode::kEarliest && position == ReadPosition()) replay_.allow_later_start();
   }
 
   std::span<const AuditEvent> read_events(Nanoseconds timeout_ns) {
     if (has_conflict_) throw LogConflict(first_index_ - 1);
+    if (is_empty_) return {};
     events_.clear();
     results_.release();
     const Nanoseconds start_time_ns = read_monotonic_ns();
@@ -45,7 +49,7 @@ class AuditReader::Implementation {
     return events_;
   }
 
-  [[nodiscard]] bool is_finished() const { return !has_conflict_ && replay_.is_finished(); }
+  [[nodiscard]] bool is_finished() const { return is_empty_ || (!has_conflict_ && replay_.is_finished()); }
   [[nodiscard]] ReadPosition get_position() const { return position_; }
   [[nodiscard]] const OwningProcess& get_owner() const { return owner_; }
 
@@ -65,15 +69,16 @@ class AuditReader::Implementation {
 
   void record_events(const Entry& entry) {
     const EntryHeader& header = entry.header;
-    if (header.index >= first_index_) {
-      if (unverified_checksum_ != 0) {
-        has_conflict_ = header.checksum != compute_entry_checksum(header, std::exchange(unverified_checksum_, 0));
-      }
+    if (header.index >= first_index_ && unverified_checksum_ != 0) {
+      has_conflict_ = header.checksum != compute_entry_checksum(header, std::exchange(unverified_checksum_, 0));
+    }
+    if (header.index >= first_index_ && header.timestamp_ns >= min_timestamp_ns_) {
       for (const ledger::Expiry& expiry : expiries_) {
         events_.push_back({.type = AuditEventType::kExpiry,
                            .context = {header.index, header.timestamp_ns},
                            .expiry = expiry,
-                           .checksum = header.checksum});
+                           .checksum = header.checksum,
+                           .term = header.term});
       }
       if (header.type == EntryType::kCommand) record_command(make_committed_command(entry));
     }
@@ -85,16 +90,21 @@ class AuditReader::Implementation {
     const Bytes result = replay_.get_state().get_last_result().get_result();
     const MutableBytes copy(static_cast<std::byte*>(results_.allocate(result.size(), 1)), result.size());
     copy_bytes(copy, result);
-    events_.push_back(
-        {.context = command.context, .payload = command.payload, .result = copy, .checksum = command.checksum});
+    events_.push_back({.context = command.context,
+                       .payload = command.payload,
+                       .result = copy,
+                       .checksum = command.checksum,
+                       .term = command.term});
   }
 
   OwningProcess owner_;
   std::vector<ledger::Expiry> expiries_;  // Of the entry that is being applied.
   StateMachineType type_;
   LogReplay replay_;
+  ReadPosition position_;  // Advances only when read_events returns.
   Index first_index_;
-  ReadPosition position_;              // Advances only when read_events returns.
+  bool is_empty_;  // The start was found above last_index.
+  Nanoseconds min_timestamp_ns_;
   std::uint64_t unverified_checksum_;  // The first position's, until it has been compared with the log.
   bool has_conflict_ = false;
   std::vector<AuditEvent> events_;
@@ -104,11 +114,11 @@ class AuditReader::Implementation {
 AuditReader::AuditReader(AuditSource source, Index first_index, Index last_index)
     : AuditReader(std::move(source), ReadPosition{.next_index = first_index}, last_index) {}
 
-AuditReader::AuditReader(AuditSource source, ReadPosition position, Index last_index) {
+AuditReader::AuditReader(AuditSource source, ReadPosition position, Index last_index, const StartPoint& start) {
   if (position.next_index == 0 || position.next_index > last_index) {
     throw_error("first_index={} is not in the range from 1 to last_index={}", position.next_index, last_index);
   }
-  implementation_ = std::make_unique<Implementation>(std::move(source), position, last_index);
+  implementation_ = std::make_unique<Implementation>(std::move(source), position, last_index, start);
 }
 
 AuditReader::~AuditReader() {

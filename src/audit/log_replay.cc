@@ -2,14 +2,12 @@
 
 #include <algorithm>
 
-#include "config/config_file.h"
 #include "session/snapshot_buffer.h"
 #include "stream/restored_index.h"
 
 namespace flatlog {
 namespace {
 
-constexpr std::size_t kArchiveBatchBytes = 128 * kKibibyte;
 constexpr Nanoseconds kMaxReadTimeoutNs = 20 * kMillisecond;
 constexpr Nanoseconds kSearchIntervalNs = kSecond;
 
@@ -35,30 +33,17 @@ std::optional<Index> find_snapshot(EntryStream stream) {
 }  // namespace
 
 LogReplay::LogReplay(AuditSource source, const StateMachineType& type, PageSize page_size)
-    : source_(std::move(source)), state_(type, page_size) {
-  if (!source_.config_path.empty()) {
-    check_state_machine(log_.emplace(load_config(source_.config_path)).get_config().state_machine, type);
-  }
-  if (!source_.archive_directories.empty()) {
-    check_state_machine(archive_.emplace(source_.archive_directories).get_state_machine_name(), type);
-  }
-  if (!log_ && !archive_) throw_error("config_path and archive_directories are both empty; set at least one");
-  if (log_ && archive_ && archive_->get_cluster_id() != log_->get_config().cluster_id) {
-    throw_error("{} belongs to cluster {:016x}, and {} to {:016x}; use the archives of that cluster",
-                source_.archive_directories.front().string(), archive_->get_cluster_id(), source_.config_path.string(),
-                log_->get_config().cluster_id);
-  }
+    : source_(std::move(source)),
+      state_(type, page_size),
+      access_(source_.config_path, source_.archive_directories, source_.certificate_name, source_.node_id,
+              source_.unavailable_timeout_ns) {
+  check_state_machine(access_.get_state_machine_name(), type);
 }
 
 void LogReplay::set_range(Index start_index, Index last_index) {
   start_index_ = start_index;
   last_index_ = last_index;
-  if (archive_) archive_->check_one_history(last_index);
-  if (!log_) return;
-  stream_.emplace(open_stream({.last_index = last_index,
-                               .merges_frames = true,
-                               .is_subscriber = true,
-                               .on_disconnect = source_.on_disconnect}));
+  stream_.emplace(access_.open_stream({}, last_index, source_.on_disconnect));
 }
 
 void LogReplay::set_latest_range(Index commit_index) {
@@ -67,9 +52,8 @@ void LogReplay::set_latest_range(Index commit_index) {
 }
 
 EntryStream LogReplay::open_stream(EntryStreamOptions options) {
-  options.unavailable_timeout_ns = source_.unavailable_timeout_ns;
   options.stop_token = stop_source_.get_token();
-  return log_->open_stream(std::move(options), source_.node_id);
+  return access_.open_live_stream(std::move(options));
 }
 
 std::optional<Index> LogReplay::query_commit_index(Index sufficient_index) {
@@ -152,95 +136,38 @@ void LogReplay::load_snapshot() {
 }
 
 Bytes LogReplay::read_entries(Nanoseconds timeout_ns) {
-  if (!stream_) {
-    if (!cursor_) open_cursor();
-    const Bytes entries = read_archive_entries();
-    if (entries.empty() && gap_) {
-      const Index snapshot_index = archive_->find_snapshot_above(std::max(start_index_, get_applied_index()));
-      if (snapshot_index == kMaxIndex) throw ArchiveGap(*gap_);
-      skip_to_snapshot(snapshot_index);
-      return {};
-    }
-    const bool is_before_start = start_index_ != kMaxIndex && get_applied_index() < start_index_;
-    if (entries.empty() && (last_index_ != kMaxIndex || is_before_start)) {
-      throw_error("index {} was requested, but the files end before index {}",
-                  last_index_ != kMaxIndex ? last_index_ : start_index_ + 1, get_applied_index() + 1);
-    }
-    is_archive_exhausted_ = entries.empty();
-    return entries;
-  }
-  if (!unapplied_entries_.empty()) return std::exchange(unapplied_entries_, {});
-  if (cursor_) {
-    try {
-      if (const Bytes entries = read_archive_entries(); !entries.empty()) return entries;
-    } catch (const Error&) {
-      return read_stream_entries(timeout_ns);  // If no node has the entry, find_other_source repeats the error.
-    }
-    cursor_.reset();
-  }
-  return read_stream_entries(timeout_ns);
-}
-
-Bytes LogReplay::read_stream_entries(Nanoseconds timeout_ns) {
   if (stream_->get_next_index() != get_applied_index() + 1) stream_->seek_after_entry(get_state().get_applied_id());
   try {
-    const Bytes entries = stream_->read_entries(std::min(timeout_ns, kMaxReadTimeoutNs)).entries;
+    const Bytes entries = stream_->read_entries(std::min(timeout_ns, kMaxReadTimeoutNs));
     if (!entries.empty()) return entries;
   } catch (const IndexNotRetained& error) {
     start_task([this, error] {
-      if (find_other_source(error.get_first_available_index(), EntryStreamOptions().retention_timeout_ns)) return;
+      if (select_newer_snapshot(error.get_first_available_index(), EntryStreamOptions().retention_timeout_ns)) return;
       handle_not_retained(error);
     });
     return {};
+  } catch (const ArchiveGap&) {
+    const Index snapshot_index = archive_->find_snapshot_above(std::max(start_index_, get_applied_index()));
+    if (snapshot_index == kMaxIndex) throw;
+    skip_to_snapshot(snapshot_index);
+    return {};
   }
-  // The stream waits for a node that is full or does not answer. A snapshot or an archive skips nothing, and need not.
+  if (!log_) {
+    if (start_index_ != kMaxIndex && get_applied_index() < start_index_) {
+      throw_error("index {} was requested, but the files end before index {}", start_index_ + 1,
+                  get_applied_index() + 1);
+    }
+    is_archive_exhausted_ = true;
+    return {};
+  }
+  // The stream waits for a node that is full or does not answer. A snapshot skips nothing, and need not.
   if (const std::optional<Index> index = stream_->get_first_available_index();
       index && read_monotonic_ns() >= search_time_ns_) {
     start_task([this, index] {
-      if (!find_other_source(*index, 0)) search_time_ns_ = read_monotonic_ns() + kSearchIntervalNs;
+      if (!select_newer_snapshot(*index, 0)) search_time_ns_ = read_monotonic_ns() + kSearchIntervalNs;
     });
   }
   return {};
-}
-
-bool LogReplay::find_other_source(Index first_available_index, Nanoseconds retention_timeout_ns) {
-  if (select_newer_snapshot(first_available_index, retention_timeout_ns)) return true;
-  if (archive_) {
-    open_cursor();
-    unapplied_entries_ = read_archive_entries();
-  }
-  return !unapplied_entries_.empty();
-}
-
-void LogReplay::open_cursor() {
-  cursor_.reset();
-  archive_ = ArchiveReader(source_.archive_directories);
-  cursor_.emplace(*archive_, get_applied_index() + 1, get_state().get_applied_id());
-  cursor_->ignore_uncommitted_files();
-}
-
-Bytes LogReplay::read_archive_entries() {
-  archive_entries_.clear();
-  gap_.reset();
-  // An error repeats at the next call, from the state's position, so the entries before it are applied first.
-  try {
-    for (Index index = get_applied_index(); index < last_index_ && archive_entries_.size() < kArchiveBatchBytes;
-         ++index) {
-      const std::optional<Entry> entry = cursor_->read_entry();
-      if (!entry) break;
-      const std::size_t offset = archive_entries_.size();
-      archive_entries_.resize(offset + get_entry_size(entry->payload.size()));
-      store_struct(MutableBytes(archive_entries_).subspan(offset), entry->header);
-      copy_bytes(MutableBytes(archive_entries_).subspan(offset + sizeof(EntryHeader)), entry->payload);
-    }
-  } catch (const ArchiveGap& gap) {
-    cursor_.reset();
-    gap_ = gap;
-  } catch (const Error&) {
-    cursor_.reset();
-    if (archive_entries_.empty()) throw;
-  }
-  return archive_entries_;
 }
 
 bool LogReplay::select_newer_snapshot(Index first_available_index, Nanoseconds retention_timeout_ns) {
@@ -279,12 +206,11 @@ void LogReplay::handle_not_retained(const IndexNotRetained& cause) {
 }
 
 bool LogReplay::is_restored_snapshot(Index snapshot_index) const {
-  const ClusterId cluster_id = log_ ? log_->get_config().cluster_id : archive_->get_cluster_id();
-  return snapshot_index + 1 == compute_restored_first_index(get_next_result_index(), cluster_id);
+  return snapshot_index + 1 == compute_restored_first_index(get_next_result_index(), access_.get_cluster_id());
 }
 
 void LogReplay::skip_to_snapshot(Index snapshot_index, const std::vector<ReplicaId>& unanswered_node_ids) {
-  if (!is_restored_snapshot(snapshot_index)) {
+  if (!is_restored_snapshot(snapshot_index) && !(may_start_later_ && get_applied_index() <= start_index_)) {
     throw IndexNotRetained(get_next_result_index(), snapshot_index + 1, unanswered_node_ids);
   }
   start_index_ = snapshot_index;

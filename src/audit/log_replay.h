@@ -7,10 +7,9 @@
 #include <stop_token>
 #include <vector>
 
-#include "archive/archive_reader.h"
 #include "audit/growing_state.h"
 #include "flatlog/audit.h"
-#include "stream/remote_log.h"
+#include "stream/log_access.h"
 
 namespace flatlog {
 
@@ -23,10 +22,17 @@ class LogReplay {
   LogReplay(const LogReplay&) = delete;
   LogReplay& operator=(const LogReplay&) = delete;
 
+  // See LogAccess.
+  ReadPosition find_start_position(const StartPoint& start, const ReadPosition& position) {
+    return access_.find_start_position(start, position);
+  }
   // Call once, before apply_entries.
   void set_range(Index start_index, Index last_index);
   // Instead of set_range: ends at `commit_index`, or at a node's newest snapshot if that is later.
   void set_latest_range(Index commit_index);
+
+  // Until an entry above start_index is applied, a gap raises start_index to the oldest usable snapshot.
+  void allow_later_start() { may_start_later_ = true; }
 
   // Applies the entries that arrive within `timeout_ns`, and calls `on_applied` after each. Their payloads are
   // valid until the next call. Before the first entry, it loads a snapshot at or below start_index. Returns whether
@@ -47,7 +53,9 @@ class LogReplay {
   [[nodiscard]] Index get_applied_index() const { return get_state().get_applied_id().index; }
   [[nodiscard]] const ReplicatedState& get_state() const { return state_.get_state(); }
   // See EntryStream::get_up_to_date_time_ns. Returns 0 without a cluster.
-  [[nodiscard]] Nanoseconds get_up_to_date_time_ns() const { return stream_ ? stream_->get_up_to_date_time_ns() : 0; }
+  [[nodiscard]] Nanoseconds get_up_to_date_time_ns() const {
+    return stream_ && stream_->get_live_stream() != nullptr ? stream_->get_live_stream()->get_up_to_date_time_ns() : 0;
+  }
 
  private:
   EntryStream open_stream(EntryStreamOptions options);
@@ -59,41 +67,31 @@ class LogReplay {
   bool wait_for_task(Nanoseconds timeout_ns);
   void load_snapshot();
   Bytes read_entries(Nanoseconds timeout_ns);
-  Bytes read_stream_entries(Nanoseconds timeout_ns);
-  // No node has sent the next entry. Selects a newer snapshot, or reads unapplied_entries_ from the archives. Returns
-  // false if neither is possible.
-  bool find_other_source(Index first_available_index, Nanoseconds retention_timeout_ns);
-  // Lists the archives again, since they grow, and positions the cursor at the next entry.
-  void open_cursor();
-  // Returns no entries at the end of the archives, or at a gap, which it stores in gap_.
-  Bytes read_archive_entries();
   // A node may serve a snapshot whose next entries all nodes have recycled. Returns whether some node or archive has
   // a newer one at or below start_index, which the next call of apply_entries then loads.
   bool select_newer_snapshot(Index first_available_index, Nanoseconds retention_timeout_ns);
   [[nodiscard]] Index get_next_result_index() const { return std::max(start_index_, get_applied_index()) + 1; }
   // Whether the snapshot at `snapshot_index` is the one of a restore up to get_next_result_index() - 1.
   [[nodiscard]] bool is_restored_snapshot(Index snapshot_index) const;
-  // Throws, unless start_index is the index from which this cluster was restored.
+  // Throws, unless start_index is the index from which this cluster was restored, or a later start is allowed.
   void handle_not_retained(const IndexNotRetained& cause);
   // The same, where `snapshot_index` is of the oldest snapshot from which the replay could continue.
   void skip_to_snapshot(Index snapshot_index, const std::vector<ReplicaId>& unanswered_node_ids = {});
 
   AuditSource source_;
   GrowingState state_;
-  std::optional<RemoteLog> log_;
-  std::optional<EntryStream> stream_;
+  LogAccess access_;
+  RemoteLog* log_ = access_.get_remote_log();
+  const ArchiveReader* archive_ = access_.get_archive();
+  std::optional<ChainedStream> stream_;
   std::optional<EntryStream> start_check_;  // Set while check_start_index has no result.
-  std::optional<ArchiveReader> archive_;
-  std::optional<ArchiveGap> gap_;
-  std::optional<ArchiveCursor> cursor_;  // Set while the entries come from archive_.
-  std::vector<std::byte> archive_entries_;
-  Bytes unapplied_entries_;  // Of archive_entries_, if a task has read them.
   Index min_snapshot_index_ = 1;
   Index start_index_ = 0;
   Index last_index_ = kMaxIndex;
-  Nanoseconds search_time_ns_ = 0;  // When find_other_source may next run before the stream has reported a gap.
+  Nanoseconds search_time_ns_ = 0;  // When select_newer_snapshot may next run before the stream has reported a gap.
   bool is_start_committed_ = false;
   bool is_started_ = false;
+  bool may_start_later_ = false;
   bool is_archive_exhausted_ = false;  // Only without a cluster.
   bool is_state_incomplete_ = false;   // An exception interrupted apply_entries.
   std::stop_source stop_source_;

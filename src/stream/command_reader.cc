@@ -1,12 +1,17 @@
 #include "stream/command_reader.h"
 
 #include "session/snapshot_buffer.h"
+#include "stream/restored_index.h"
 
 namespace flatlog {
 
-CommandReader::CommandReader(EntryStream stream, const Config& config, const StateMachineType* type)
-    : stream_(std::move(stream)) {
+CommandReader::CommandReader(ChainedStream stream, const Config& config, const StateMachineType* type,
+                             const StartPoint& start)
+    : stream_(std::move(stream)),
+      min_timestamp_ns_(start.get_min_timestamp_ns()),
+      may_skip_entries_(start.mode == StartMode::kEarliest && stream_.get_previous_id() == EntryId()) {
   if (type == nullptr) return;
+  CHECK(start.mode == StartMode::kPosition);
   if (stream_.get_next_index() != 1) {
     throw_error("first_index={} cannot be used with state_machine_type; start at 1, or call load_snapshot",
                 stream_.get_next_index());
@@ -19,17 +24,21 @@ std::span<const CommittedCommand> CommandReader::read_commands(Nanoseconds timeo
   if (last_delivered_id_) stream_.seek_after_entry(*last_delivered_id_);
   last_delivered_id_.reset();
   commands_.clear();
-  const Nanoseconds start_time_ns = stream_.get_clock().get_monotonic_ns();
+  const Nanoseconds start_time_ns = stream_.get_monotonic_ns();
   while (commands_.empty()) {
-    const Nanoseconds elapsed_ns = stream_.get_clock().get_monotonic_ns() - start_time_ns;
+    const Nanoseconds elapsed_ns = stream_.get_monotonic_ns() - start_time_ns;
     const EntryId previous = stream_.get_previous_id();
-    Bytes entries = stream_.read_entries(std::max(timeout_ns, elapsed_ns) - elapsed_ns).entries;
-    if (entries.empty()) break;
+    std::optional<Bytes> entries = read_entries(std::max(timeout_ns, elapsed_ns) - elapsed_ns);
+    if (!entries) continue;
+    if (entries->empty()) break;
+    may_skip_entries_ = false;
     last_delivered_id_ = previous;
     is_state_incomplete_ = local_state_ != nullptr;
-    while (const std::optional<Entry> entry = take_entry(entries)) {
+    while (const std::optional<Entry> entry = take_entry(*entries)) {
       if (local_state_) local_state_->state.apply_entry(*entry);
-      if (entry->header.type == EntryType::kCommand) commands_.push_back(make_committed_command(*entry));
+      if (entry->header.type == EntryType::kCommand && entry->header.timestamp_ns >= min_timestamp_ns_) {
+        commands_.push_back(make_committed_command(*entry));
+      }
     }
     is_state_incomplete_ = false;
     last_delivered_id_.reset();
@@ -37,10 +46,50 @@ std::span<const CommittedCommand> CommandReader::read_commands(Nanoseconds timeo
   return commands_;
 }
 
+std::optional<Bytes> CommandReader::read_entries(Nanoseconds timeout_ns) {
+  const auto find_archived_index = [&] {
+    const ArchiveReader* archive = stream_.get_archive();
+    return archive == nullptr ? kMaxIndex : archive->find_entry_above(stream_.get_next_index());
+  };
+  try {
+    return stream_.read_entries(timeout_ns);
+  } catch (const IndexNotRetained& error) {
+    const Index index = std::min(error.get_first_available_index(), find_archived_index());
+    if (try_pass_gap(index)) return std::nullopt;
+    if (index == error.get_first_available_index()) throw;
+    throw IndexNotRetained(stream_.get_next_index(), index, error.get_unanswered_node_ids());
+  } catch (const ArchiveGap& error) {
+    const Index index = find_archived_index();
+    if (index == kMaxIndex) throw;
+    if (try_pass_gap(index)) return std::nullopt;
+    throw IndexNotRetained(error.what(), index);
+  }
+}
+
+bool CommandReader::try_pass_gap(Index first_available_index) {
+  const EntryId previous = stream_.get_previous_id();
+  const ArchiveReader* archive = stream_.get_archive();
+  if (archive != nullptr &&
+      first_available_index == compute_restored_first_index(previous.index + 1, archive->get_cluster_id())) {
+    stream_.seek_after_entry({first_available_index - 1, previous.term, previous.checksum});
+    return true;
+  }
+  if (may_skip_entries_) stream_.seek_after_entry({.index = first_available_index - 1});
+  return may_skip_entries_;
+}
+
+Index CommandReader::get_commit_index() const {
+  const EntryStream* live = stream_.get_live_stream();
+  return live == nullptr ? 0 : live->get_commit_index();
+}
+
 void CommandReader::seek_to_index(Index index) {
   if (local_state_) throw_error("seek_to_index({}) would leave a gap in the state machine; use load_snapshot", index);
-  stream_.seek_to_index(index);
+  check_first_index(index);
+  stream_.seek_after_entry({.index = index - 1});
   last_delivered_id_.reset();
+  may_skip_entries_ = false;
+  min_timestamp_ns_ = StartPoint().get_min_timestamp_ns();
 }
 
 Index CommandReader::load_snapshot() {

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "stream/entry_stream.h"
+#include "stream/chained_stream.h"
 #include "stream/local_state.h"
 
 namespace flatlog {
@@ -12,31 +12,40 @@ namespace flatlog {
 // Precondition: `entry` is a command.
 inline CommittedCommand make_committed_command(const Entry& entry) {
   const EntryHeader& header = entry.header;
-  return {{header.index, header.timestamp_ns, header.session_id, header.sequence}, entry.payload, header.checksum};
+  return {{header.index, header.timestamp_ns, header.session_id, header.sequence},
+          entry.payload,
+          header.checksum,
+          header.term};
 }
 
 // The part of Subscriber that is independent of the network and the clock. Its methods have the same contracts.
 class CommandReader {
  public:
-  // `type` may be null.
-  CommandReader(EntryStream stream, const Config& config, const StateMachineType* type);
+  // `config` is used only with `type`, which may be null. For kLatest and kTime, `stream` is already at `start`.
+  CommandReader(ChainedStream stream, const Config& config, const StateMachineType* type, const StartPoint& start = {});
 
   std::span<const CommittedCommand> read_commands(Nanoseconds timeout_ns);
   void seek_to_index(Index index);
   Index load_snapshot();
   [[nodiscard]] const StateMachine& get_state_machine() const;
-  [[nodiscard]] const EntryStream& get_stream() const { return stream_; }
   [[nodiscard]] ReadPosition get_position() const {
     const EntryId previous = last_delivered_id_.value_or(stream_.get_previous_id());
     return {previous.index + 1, previous.checksum};
   }
   [[nodiscard]] Index get_next_index() const { return get_position().next_index; }
+  [[nodiscard]] Index get_commit_index() const;
   [[nodiscard]] bool is_finished() const { return !last_delivered_id_ && stream_.is_finished(); }
 
  private:
+  // Returns nullopt after it has passed indexes that the reader does not need.
+  std::optional<Bytes> read_entries(Nanoseconds timeout_ns);
+  // Continues at `first_available_index` and returns true, if that omits nothing that was asked for.
+  bool try_pass_gap(Index first_available_index);
   void check_state_is_complete() const;
 
-  EntryStream stream_;
+  ChainedStream stream_;
+  Nanoseconds min_timestamp_ns_;
+  bool may_skip_entries_;  // With kEarliest, until the first entry.
   std::unique_ptr<LocalState> local_state_;
   bool is_state_incomplete_ = false;          // An exception interrupted a change of local_state_.
   std::optional<EntryId> last_delivered_id_;  // Set if an exception interrupted the batch after it.

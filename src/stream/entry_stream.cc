@@ -80,8 +80,12 @@ EntryStream::EntryStream(const Config& config, Network& network, Clock& clock, E
   previous_.checksum = options_.previous_checksum;
 }
 
-void EntryStream::seek_to_index(Index index) {
+void check_first_index(Index index) {
   if (index == 0) throw_error("first_index=0 is invalid; the first entry has index 1");
+}
+
+void EntryStream::seek_to_index(Index index) {
+  check_first_index(index);
   seek_after_entry({.index = index - 1});
 }
 

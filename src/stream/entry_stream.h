@@ -57,6 +57,9 @@ struct EntryStreamOptions {
   std::stop_token stop_token;  // After a stop request, download_snapshot throws Error.
 };
 
+// Throws Error if `index` is 0.
+void check_first_index(Index index);
+
 struct EntryBatch {
   Bytes entries;  // Whole, verified entries: iterate with take_entry. Valid until the next call.
   Term term = 0;  // The source's StreamHeader::term.
@@ -87,6 +90,8 @@ class EntryStream {
   // Continues with the successor of `previous`, and verifies that it is one unless its checksum is 0. The start of its
   // term reveals a conflict even after the nodes have recycled that successor.
   void seek_after_entry(const EntryId& previous, const TermStart& term_start = {});
+  // Call it directly after a seek.
+  void set_last_index(Index index) { options_.last_index = index; }
   // Reconnects, and tries the source `id` last.
   void skip_source(ReplicaId id) { restart_pass(0, id); }
   // The caller knows that `index` is committed.
@@ -97,6 +102,7 @@ class EntryStream {
 
   [[nodiscard]] bool is_finished() const { return previous_.index >= options_.last_index; }
   [[nodiscard]] Index get_next_index() const { return previous_.index + 1; }
+  [[nodiscard]] Index get_last_index() const { return options_.last_index; }
   [[nodiscard]] const EntryId& get_previous_id() const { return previous_; }
   // The highest commit index that a source has reported.
   [[nodiscard]] Index get_commit_index() const { return commit_index_; }
@@ -195,7 +201,7 @@ class EntryStream {
   void poll_probes();
   [[nodiscard]] Nanoseconds get_retry_delay_ns(std::size_t pass_count) const;
   static std::size_t count_reason(const std::map<ReplicaId, Disconnect>& disconnects, DisconnectReason reason);
-  [[noreturn]] static void throw_unavailable(const std::map<ReplicaId, Disconnect>& disconnects);
+  [[noreturn]] void throw_unavailable(const std::map<ReplicaId, Disconnect>& disconnects) const;
 
   // entry_stream_snapshot.cc
   // Throws LogConflict or StreamFailure if the snapshot is of another history than the stream or the cluster.

@@ -29,9 +29,13 @@ std::size_t EntryStream::count_reason(const std::map<ReplicaId, Disconnect>& dis
   return std::ranges::count_if(disconnects, [&](const auto& pair) { return pair.second.reason == reason; });
 }
 
-void EntryStream::throw_unavailable(const std::map<ReplicaId, Disconnect>& disconnects) {
-  throw ClusterUnavailable("no node can serve the stream; check that the cluster runs and matches the configuration" +
-                           describe_disconnects(disconnects));
+void EntryStream::throw_unavailable(const std::map<ReplicaId, Disconnect>& disconnects) const {
+  const std::string message =
+      "no node can serve the stream; check that the cluster runs and matches the configuration" +
+      describe_disconnects(disconnects);
+  if (count_reason(disconnects, DisconnectReason::kRejected) == options_.sources.size())
+    throw SubscriberRejected(message);
+  throw ClusterUnavailable(message);
 }
 
 Nanoseconds EntryStream::get_retry_delay_ns(std::size_t pass_count) const {

@@ -1,35 +1,36 @@
 #include "flatlog/subscriber.h"
 
-#include "config/config_file.h"
 #include "stream/command_reader.h"
+#include "stream/log_access.h"
 #include "stream/owning_process.h"
-#include "stream/remote_log.h"
 
 namespace flatlog {
 
 struct Subscriber::Implementation {
-  Implementation(const std::filesystem::path& config_path, SubscriberOptions options)
-      : log(load_config(config_path)),
-        reader(log.open_stream({.first_index = options.first_index,
-                                .previous_checksum = options.previous_checksum,
-                                .last_index = options.last_index,
-                                .merges_frames = true,
-                                .unavailable_timeout_ns = options.unavailable_timeout_ns,
-                                .is_subscriber = true,
-                                .on_disconnect = std::move(options.on_disconnect)},
-                               options.node_id),
-               log.get_config(), options.state_machine_type) {}
+  Implementation(const std::filesystem::path& config_path, const SubscriberOptions& options)
+      : access(config_path, options.archive_directories, options.certificate_name, options.node_id,
+               options.unavailable_timeout_ns),
+        reader(access.open_stream(
+                   access.find_start_position(options.start, {options.first_index, options.previous_checksum}),
+                   options.last_index, options.on_disconnect),
+               config_path.empty() ? Config() : access.get_remote_log()->get_config(), options.state_machine_type,
+               options.start) {}
 
   OwningProcess owner;
-  RemoteLog log;
+  LogAccess access;
   CommandReader reader;
 };
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): the signature is public.
 Subscriber::Subscriber(const std::filesystem::path& config_path, SubscriberOptions options) {
   if (options.first_index > options.last_index) {
     throw_error("first_index={} is above last_index={}", options.first_index, options.last_index);
   }
-  implementation_ = std::make_unique<Implementation>(config_path, std::move(options));
+  if (options.state_machine_type != nullptr && (config_path.empty() || options.start.mode != StartMode::kPosition)) {
+    throw_error(
+        "state_machine_type needs config_path, and cannot be used with start; start at 1, or call load_snapshot");
+  }
+  implementation_ = std::make_unique<Implementation>(config_path, options);
 }
 
 Subscriber::~Subscriber() {
@@ -55,7 +56,7 @@ ReadPosition Subscriber::get_position() const { return implementation_->reader.g
 
 Index Subscriber::get_next_index() const { return implementation_->reader.get_next_index(); }
 
-Index Subscriber::get_commit_index() const { return implementation_->reader.get_stream().get_commit_index(); }
+Index Subscriber::get_commit_index() const { return implementation_->reader.get_commit_index(); }
 
 void Subscriber::seek_to_index(Index index) { implementation_->reader.seek_to_index(index); }
 

@@ -6,6 +6,7 @@ import "C"
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,20 @@ import (
 
 // A read in C cannot be cancelled, so each one is short.
 const maxReadTime = 50 * time.Millisecond
+
+// StartMode selects where a subscription starts that has no saved position.
+type StartMode uint32
+
+const (
+	// StartAtPosition starts at FirstIndex.
+	StartAtPosition StartMode = C.FLATLOG_START_POSITION
+	// StartAtEarliest starts at the oldest entry that a node or an archive has at the first Read.
+	StartAtEarliest StartMode = C.FLATLOG_START_EARLIEST
+	// StartAtLatest starts after every command that was acknowledged before Subscribe.
+	StartAtLatest StartMode = C.FLATLOG_START_LATEST
+	// StartAtTime starts at the first entry whose log time is at least StartTime.
+	StartAtTime StartMode = C.FLATLOG_START_TIME
+)
 
 // SubscriptionOptions configures a Subscription. Zero values select the defaults.
 type SubscriptionOptions struct {
@@ -26,6 +41,14 @@ type SubscriptionOptions struct {
 	UnavailableTimeout time.Duration
 	// PreviousChecksum is saved together with FirstIndex. Without it, any log that is long enough is accepted.
 	PreviousChecksum uint64
+	// Start applies unless FirstIndex is above 1.
+	Start StartMode
+	// StartTime is required with StartAtTime, and invalid otherwise.
+	StartTime time.Time
+	// ArchiveDirectories are archives and backups of the cluster. They supply the entries that no node retains.
+	ArchiveDirectories []string
+	// CertificateName selects NAME.pem and NAME.key in the TLS directory. The default is "subscriber".
+	CertificateName string
 }
 
 // Position is what a consumer saves in order to continue. The checksum covers the whole log before NextIndex.
@@ -67,7 +90,8 @@ type Subscription struct {
 	failure    *C.flatlog_error
 }
 
-// Subscribe returns a subscription that connects on first use. With TLS it presents the certificate "subscriber".
+// Subscribe returns a subscription that connects on first use, except to find the position of StartAtLatest or
+// StartAtTime. With an empty configPath it reads only the archives, and finishes at their end.
 func Subscribe(configPath string, options SubscriptionOptions) (*Subscription, error) {
 	path := C.CString(configPath)
 	defer C.free(unsafe.Pointer(path))
@@ -76,6 +100,28 @@ func Subscribe(configPath string, options SubscriptionOptions) (*Subscription, e
 		previous_checksum:      C.uint64_t(options.PreviousChecksum),
 		last_index:             C.uint64_t(options.LastIndex),
 		unavailable_timeout_ns: C.int64_t(options.UnavailableTimeout),
+		start:                  C.uint32_t(options.Start),
+	}
+	if options.Start == StartAtTime || !options.StartTime.IsZero() {
+		if !time.Unix(0, options.StartTime.UnixNano()).Equal(options.StartTime) {
+			return nil, fmt.Errorf("flatlog: StartTime=%v is not between the years 1678 and 2262", options.StartTime)
+		}
+		values.start_timestamp_ns = C.int64_t(options.StartTime.UnixNano())
+	}
+	if options.CertificateName != "" {
+		values.certificate_name = C.CString(options.CertificateName)
+		defer C.free(unsafe.Pointer(values.certificate_name))
+	}
+	// C memory, because cgo forbids Go pointers in the options.
+	pathCount := len(options.ArchiveDirectories) + 1
+	values.archive_directories = (**C.char)(C.malloc(C.size_t(pathCount) * C.size_t(unsafe.Sizeof(path))))
+	defer C.free(unsafe.Pointer(values.archive_directories))
+	paths := unsafe.Slice((*uintptr)(unsafe.Pointer(values.archive_directories)), pathCount)
+	paths[pathCount-1] = 0
+	for i, directory := range options.ArchiveDirectories {
+		text := unsafe.Pointer(C.CString(directory))
+		defer C.free(text)
+		paths[i] = uintptr(text)
 	}
 	if options.IncludeResults {
 		values.includes_results = 1

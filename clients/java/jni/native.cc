@@ -123,13 +123,27 @@ JNIEXPORT jboolean Java_flatlog_Native_wasApplied(JNIEnv*, jclass, jint operatio
 JNIEXPORT jlong Java_flatlog_Native_openSubscription(JNIEnv* environment, jclass, jbyteArray config_path,
                                                      jlong first_index, jlong previous_checksum, jlong last_index,
                                                      jlong unavailable_timeout_ns, jboolean includes_results,
+                                                     jint start_mode, jlong start_timestamp_ns,
+                                                     jobjectArray archive_directories, jbyteArray certificate_name,
                                                      jobject error) {
+  std::vector<std::string> directories(environment->GetArrayLength(archive_directories));
+  std::vector<const char*> paths(directories.size() + 1);
+  for (jsize index = 0; index < std::ssize(directories); ++index) {
+    jobject directory = environment->GetObjectArrayElement(archive_directories, index);
+    directories[index] = copy_string(environment, std::bit_cast<jbyteArray>(directory));
+    paths[index] = directories[index].c_str();
+    environment->DeleteLocalRef(directory);
+  }
+  const std::string name = copy_string(environment, certificate_name);
   const flatlog_subscription_options options{static_cast<uint64_t>(first_index),
                                              static_cast<uint64_t>(last_index),
                                              unavailable_timeout_ns,
                                              includes_results,
-                                             0,
-                                             static_cast<uint64_t>(previous_checksum)};
+                                             static_cast<uint32_t>(start_mode),
+                                             static_cast<uint64_t>(previous_checksum),
+                                             start_timestamp_ns,
+                                             paths.data(),
+                                             name.c_str()};
   return std::bit_cast<jlong>(flatlog_subscription_open(copy_string(environment, config_path).c_str(), &options,
                                                         get_address<flatlog_error>(environment, error)));
 }

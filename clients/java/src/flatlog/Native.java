@@ -69,7 +69,8 @@ final class Native {
 
   static native long openSubscription(
       byte[] configPath, long firstIndex, long previousChecksum, long lastIndex, long unavailableTimeoutNanos,
-      boolean includesResults, ByteBuffer error);
+      boolean includesResults, int startMode, long startTimestampNanos, byte[][] archiveDirectories,
+      byte[] certificateName, ByteBuffer error);
 
   static native byte[] readEvents(long handle, long timeoutNanos, ByteBuffer error);
 

@@ -34,17 +34,25 @@ public final class Subscription implements AutoCloseable {
     this.options = options;
     position = new Position(options.firstIndex(), options.previousChecksum());
     handle = openHandle();
+    position = new Position(Native.getNextIndex(handle), Native.getPreviousChecksum(handle));
   }
 
-  /** Connects on first use. With TLS it presents the certificate "subscriber". */
+  /**
+   * Connects on first use, except to find the position of {@link StartPoint#LATEST} or of a time. With an empty
+   * {@code configPath} it reads only the archives, and finishes at their end.
+   */
   public static Subscription open(Path configPath, SubscriptionOptions options) throws FlatlogException {
     return new Subscription(configPath, options);
   }
 
   private long openHandle() throws FlatlogException {
+    long lastIndex = options.lastIndex() == Long.MAX_VALUE ? 0 : options.lastIndex();
     long newHandle = Native.openSubscription(Native.encodeString(configPath), position.nextIndex(),
-        position.previousChecksum(), options.lastIndex(),
-        Native.requirePositive("unavailableTimeout", options.unavailableTimeout()), options.includesResults(), error);
+        position.previousChecksum(), lastIndex,
+        Native.requirePositive("unavailableTimeout", options.unavailableTimeout()), options.includesResults(),
+        options.start().mode, options.start().timestampNanos,
+        options.archiveDirectories().stream().map(Native::encodeString).toArray(byte[][]::new),
+        Native.encodeString(options.certificateName()), error);
     if (newHandle == 0) {
       throw Native.decodeError(error);
     }
