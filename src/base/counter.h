@@ -24,10 +24,10 @@ class Counter {
 struct LatencyCounters {
   static constexpr std::size_t kBucketCount = 24;
 
-  void record_latency(Nanoseconds latency_ns) {
+  void record_latency(Nanoseconds latency_ns, std::uint64_t count = 1) {
     const auto clamped_ns = static_cast<std::uint64_t>(std::max<Nanoseconds>(latency_ns, 0));
-    buckets[std::min<std::size_t>(std::bit_width(clamped_ns / kMicrosecond), kBucketCount - 1)].add();
-    sum_ns.add(clamped_ns);
+    buckets[std::min<std::size_t>(std::bit_width(clamped_ns / kMicrosecond), kBucketCount - 1)].add(count);
+    sum_ns.add(clamped_ns * count);
   }
 
   std::array<Counter, kBucketCount> buckets;

@@ -19,6 +19,8 @@ class FixedQueue {
   [[nodiscard]] bool empty() const { return size_ == 0; }
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] const T& front() const { return slots_[head_]; }
+  [[nodiscard]] T& front() { return slots_[head_]; }
+  [[nodiscard]] T& back() { return get_slot(size_ - 1); }
   const T& operator[](std::size_t offset) const { return get_slot(offset); }
 
   void push(const T& value) { emplace() = value; }

@@ -53,6 +53,18 @@ class RecordQueue {
     return new (record.data()) Header{};
   }
 
+  // Producer. Adds `size_bytes` to the last record, which starts at `record`, and returns them. Returns an empty span
+  // if they would not be contiguous with it. Preconditions: it is not published, and both sizes are multiples of 8.
+  MutableBytes extend_record(void* record, std::size_t size_bytes) {
+    if (write_position_ + size_bytes > write_limit_) return {};
+    const MutableBytes added(&buffer_[get_offset(write_position_)], size_bytes);
+    write_position_ += size_bytes;
+    write_prefetcher_.prefetch_range(buffer_, write_position_, cached_head_ + buffer_.size());
+    auto* start = static_cast<std::byte*>(record);
+    store_struct({start - kPrefixBytes, kPrefixBytes}, static_cast<std::uint64_t>(added.data() + size_bytes - start));
+    return added;
+  }
+
   void publish_records() {
     if (published_position_ == write_position_) return;
     published_position_ = write_position_;

@@ -17,7 +17,7 @@
 
 namespace flatlog {
 
-// What is needed to answer a request.
+// What is needed to answer a request, or a run of commands with consecutive sequence numbers.
 struct Requester {
   [[nodiscard]] bool is_datagram() const { return request_number != 0; }
 
@@ -30,13 +30,14 @@ struct Requester {
   std::uint32_t request_number = 0;         // In its datagram channel.
   std::uint16_t request_number_offset = 0;  // From PacketHeader::min_request_number.
   std::uint16_t remote_port = 0;            // Of its datagram.
-  std::uint32_t channel_index = 0;          // Of its client agent.
+  std::uint16_t channel_index = 0;          // Of its client agent.
+  std::uint16_t request_count = 1;          // Above 1 only for a run.
   RequestType type{};
   std::uint8_t is_repeat = 0;       // Another copy of this datagram request may have been appended.
   std::uint8_t withheld_roles = 0;  // Of its connection.
 };
 
-// Followed by the request's payload, whose size the client agent has validated.
+// Followed by the request's payload, whose size the client agent has validated, or by a run; see command_run.h.
 struct RequestRecord {
   Requester requester;
   std::uint64_t identity = 0;
@@ -45,10 +46,12 @@ struct RequestRecord {
   Nanoseconds wait_start_ns = 0;       // Since when it has waited for this node, other than by flow control.
 };
 
-// Followed by at most kMaxResultBytes.
+// Followed by at most kMaxResultBytes for each reply, at multiples of 8 bytes. The replies have the same size, and
+// consecutive sequence numbers and, unless those are 0, indexes.
 struct ReplyRecord {
   std::uint64_t connection_token = 0;
-  ReplyHeader header;
+  ReplyHeader header;  // Of the first.
+  std::uint64_t reply_count = 1;
 };
 
 // Returns the value of a ReplyHeader delay field.

@@ -74,22 +74,28 @@ ReplicatedState::ReplicatedState(const StateMachineType& type, const StateMachin
   tables_.add_value(term_starts_);
 }
 
-[[gnu::flatten]] SessionId ReplicatedState::apply_entry(const Entry& entry) {
-  const EntryHeader& header = entry.header;
+inline void ReplicatedState::begin_entry(const EntryHeader& header) {
+  const EntryId id{header.index, header.term, header.checksum};
   CHECK(header.index == progress_.applied_id.index + 1 && header.timestamp_ns >= progress_.timestamp_ns);
   if (header.term != progress_.applied_id.term) [[unlikely]] {
-    term_starts_.add_start({entry.get_id(), progress_.applied_id.term});
+    term_starts_.add_start({id, progress_.applied_id.term});
   }
-  progress_.applied_id = entry.get_id();
+  progress_.applied_id = id;
   progress_.timestamp_ns = header.timestamp_ns;
   try {
     if (progress_.settings.state_machine_id != 0) state_machine_->advance_time(header.timestamp_ns);
   } catch (...) {
     throw_apply_failure(header, "advance_time");
   }
+}
+
+[[gnu::flatten]] SessionId ReplicatedState::apply_entry(const Entry& entry) {
+  const EntryHeader& header = entry.header;
+  begin_entry(header);
   switch (header.type) {
     case EntryType::kCommand:
-      apply_command(entry);
+      execute_command(entry, results_.front());
+      store_result(header, results_.front());
       break;
     case EntryType::kMembership:
       membership_ = load_struct<Membership>(entry.payload);
@@ -117,32 +123,58 @@ ReplicatedState::ReplicatedState(const StateMachineType& type, const StateMachin
   return 0;
 }
 
-void ReplicatedState::apply_command(const Entry& entry) {
+// Reading a result right after the state machine has stored its fields would wait for all earlier stores, and those
+// miss the cache. So a second loop reads them.
+[[gnu::flatten]] std::span<const CommandResult> ReplicatedState::apply_commands(const EntryRing& ring,
+                                                                                std::size_t max_count) {
+  CHECK_LE(max_count, results_.size());
+  const Index first_index = progress_.applied_id.index + 1;
+  std::size_t count = 0;
+  for (; count < max_count; ++count) {
+    const Entry entry = ring.get_entry(first_index + count);
+    if (entry.header.type != EntryType::kCommand) break;
+    ring.prefetch_entry(first_index + count + (2 * kPrefetchGroupSize));
+    begin_entry(entry.header);
+    execute_command(entry, results_[count]);
+  }
+  for (std::size_t offset = 0; offset < count; ++offset) {
+    store_result(ring.get_entry(first_index + offset).header, results_[offset]);
+  }
+  return std::span(results_).first(count);
+}
+
+inline void ReplicatedState::execute_command(const Entry& entry, CommandResult& result) {
   const EntryHeader& header = entry.header;
+  result.timestamp_ns = header.timestamp_ns;
+  try {
+    result.size_bytes = state_machine_->apply_command(
+        {header.index, header.timestamp_ns, header.session_id, header.sequence}, entry.payload, result.bytes);
+    check_result_size(result.size_bytes);
+  } catch (...) {
+    throw_apply_failure(header, "apply_command");
+  }
+}
+
+inline void ReplicatedState::store_result(const EntryHeader& header, const CommandResult& result) {
   // Admission guarantees that the session is open and that the number is new and within its window.
   Session* session = sessions_.find_session(header.session_id);
   CHECK(session != nullptr && header.mark_distance < session->replicated.window_size);
   CHECK(header.sequence - header.mark_distance >= session->replicated.mark);
   CHECK(sessions_.find_result(*session, header.sequence) == nullptr);
   WindowSlot& slot = sessions_.edit_window_slot(*session, header.sequence);
-  sessions_.set_mark(*session, header.sequence - header.mark_distance);
-
-  std::size_t result_size_bytes = 0;
-  try {
-    result_size_bytes = state_machine_->apply_command(
-        {header.index, header.timestamp_ns, header.session_id, header.sequence}, entry.payload, slot.result);
-    check_result_size(result_size_bytes);
-  } catch (...) {
-    throw_apply_failure(header, "apply_command");
-  }
+  sessions_.advance_window(*session, header.sequence - header.mark_distance, header.sequence);
   slot.outcome = {header.sequence, header.index, header.payload_checksum,
-                  static_cast<std::uint32_t>(result_size_bytes)};
-  progress_.result_checksum = compute_checksum(slot.get_result(), progress_.result_checksum);
+                  static_cast<std::uint32_t>(result.size_bytes)};
+  // Copies of constant size, of which the first fills the slot's first cache line.
+  constexpr std::size_t kHalfBytes = kMaxResultBytes / 2;
+  std::memcpy(slot.result.data(), result.bytes.data(), kHalfBytes);
+  if (result.size_bytes > kHalfBytes) std::memcpy(&slot.result[kHalfBytes], &result.bytes[kHalfBytes], kHalfBytes);
+  progress_.result_checksum = compute_checksum(result.get_bytes(), progress_.result_checksum);
   last_result_slot_ = &slot;
 }
 
 // The state may be partly changed, and skipping a committed entry would fork the state, so the instance must stop.
-[[gnu::noinline, gnu::cold]] void ReplicatedState::throw_apply_failure(const EntryHeader& header,
+[[gnu::noinline, gnu::cold]] void ReplicatedState::throw_apply_failure(EntryHeader header,
                                                                        const char* method_name) const {
   const std::string origin = header.type == EntryType::kCommand
                                  ? fmt::format(" (session_id={} sequence={})", header.session_id, header.sequence)

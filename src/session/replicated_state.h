@@ -5,7 +5,7 @@
 #include "base/arena.h"
 #include "base/progress_log.h"
 #include "flatlog/table.h"
-#include "protocol/entry.h"
+#include "protocol/entry_ring.h"
 #include "protocol/incarnation_table.h"
 #include "protocol/membership.h"
 #include "protocol/operator_records.h"
@@ -18,6 +18,14 @@ namespace flatlog {
 struct StateLimits {
   std::size_t max_sessions = 0;
   std::size_t max_window_slots = 0;
+};
+
+struct CommandResult {
+  std::array<std::byte, kMaxResultBytes> bytes{};
+  std::size_t size_bytes = 0;
+  Nanoseconds timestamp_ns = 0;  // Of the command's entry.
+
+  [[nodiscard]] Bytes get_bytes() const { return Bytes(bytes).first(size_bytes); }
 };
 
 // Everything that is a function of the committed log, and therefore the content of a snapshot.
@@ -35,6 +43,9 @@ class ReplicatedState {
   // Throws Error if the entry sets a capacity or a version that this instance lacks, or names another state machine,
   // and if the state machine throws or exceeds its result buffer.
   SessionId apply_entry(const Entry& entry);
+  // As apply_entry for the next `max_count` entries of `ring`, and faster, but it stops before one that is not a
+  // command. The results are valid until the next entry is applied. Precondition: max_count <= kPrefetchGroupSize.
+  std::span<const CommandResult> apply_commands(const EntryRing& ring, std::size_t max_count);
 
   // Like the state machine's method, but an exception counts as the earliest deadline that any query can have.
   [[nodiscard]] Nanoseconds get_query_deadline(Bytes query) const;
@@ -127,9 +138,11 @@ class ReplicatedState {
     bool operator==(const SnapshotExtension&) const = default;
   };
 
-  void apply_command(const Entry& entry);
+  void begin_entry(const EntryHeader& header);
+  void execute_command(const Entry& entry, CommandResult& result);
+  void store_result(const EntryHeader& header, const CommandResult& result);
   // Precondition: an exception is being handled.
-  [[noreturn]] void throw_apply_failure(const EntryHeader& header, const char* method_name) const;
+  [[noreturn]] void throw_apply_failure(EntryHeader header, const char* method_name) const;
   SessionId apply_registration(const Entry& entry);
   void check_results(const EntryHeader& header);
   void apply_settings(const ClusterSettings& settings);
@@ -151,6 +164,7 @@ class ReplicatedState {
   Membership membership_;
   SnapshotExtension extension_;
   mutable std::array<Bytes, kPrefetchGroupSize> prefetch_group_;  // Scratch space of prefetch_entries.
+  std::array<CommandResult, kPrefetchGroupSize> results_;
   TermStarts term_starts_;
 };
 

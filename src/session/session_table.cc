@@ -78,8 +78,8 @@ void SessionTable::save_snapshot(SnapshotView& view, SnapshotOutput& output) con
   RowScanner scanner(view, sessions_);
   for (std::size_t slot_index = 0; remaining_count > 0; ++slot_index) {
     CHECK_LT(slot_index, sessions_.get_capacity());
-    const Session::Replicated& session = scanner.read_row().replicated;
-    if (session.id == 0) continue;
+    const Session& session = scanner.read_row();
+    if (session.replicated.id == 0) continue;
     save_session(view, session, slot_index, output);
     --remaining_count;
   }
@@ -89,13 +89,14 @@ void SessionTable::save_snapshot(SnapshotView& view, SnapshotOutput& output) con
 }
 
 // Writes the session, each result at or above its mark, and an all-zero Outcome as the terminator.
-void SessionTable::save_session(SnapshotView& view, const Session::Replicated& session, std::size_t slot_index,
+void SessionTable::save_session(SnapshotView& view, const Session& row, std::size_t slot_index,
                                 SnapshotOutput& output) const {
+  const Session::Replicated& session = row.replicated;
   output.write_bytes(view_bytes(session));
   PageTable pages{};
   view.read_rows(page_tables_, slot_index, std::span(&pages, 1));
   std::array<WindowSlot, kPageSlotCount> page;
-  for (Sequence sequence = session.mark; sequence - session.mark < session.window_size; ++sequence) {
+  for (Sequence sequence = session.mark; sequence < row.end_sequence; ++sequence) {
     const std::size_t position = sequence & (session.window_size - 1);
     if (sequence == session.mark || position % kPageSlotCount == 0) {
       view.read_rows(window_slots_, pages[position / kPageSlotCount] * kPageSlotCount, std::span<WindowSlot>(page));
@@ -127,6 +128,11 @@ void SessionTable::load_session(SnapshotInput& input) {
       throw_error("snapshot has result_size_bytes={}, above the limit of {}", outcome.result_size_bytes,
                   kMaxResultBytes);
     }
+    if (outcome.sequence - session.replicated.mark >= session.replicated.window_size) {
+      throw_error("snapshot has a result with sequence={}, outside the window of session {}", outcome.sequence,
+                  session.replicated.id);
+    }
+    advance_window(session, session.replicated.mark, outcome.sequence);
     WindowSlot& slot = edit_window_slot(session, outcome.sequence);
     slot.outcome = outcome;
     input.read_bytes(std::span(slot.result).first(outcome.result_size_bytes));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -15,7 +16,8 @@ namespace flatlog {
 
 // One sequence number of a session's window. With a result of up to 32 bytes it uses one cache line.
 struct alignas(kCacheLineBytes) WindowSlot {
-  // Where this replica last appended a command of this slot as the leader. Not part of the replicated state.
+  // Where this replica last appended a command of this slot as the leader, unless that was inside a run of commands.
+  // Not part of the replicated state.
   Index admitted_index = 0;
 
   struct Outcome {
@@ -37,10 +39,12 @@ struct alignas(kCacheLineBytes) Session {
     std::uint64_t window_size = 0;  // A power of two.
     Sequence mark = 0;              // The lowest unfinished number.
   } replicated;
+  Sequence end_sequence = 0;  // No command from this number on is applied. It follows from the results.
 
   // The leader's view, which includes entries in flight. Valid only if admission_term is its term.
   Term admission_term = 0;
   Sequence admitted_mark = 0;  // kClosingMark once a close entry is appended.
+  Sequence admitted_end_sequence = 0;
   Nanoseconds last_request_ns = 0;
 
   // This process's connections that registered the session or carried its requests, the latest first, or 0.
@@ -80,8 +84,11 @@ class SessionTable {
   [[nodiscard]] WindowSlot& edit_window_slot(const Session& session, Sequence sequence) {
     return window_slots_.edit_row(get_window_index(session, sequence));
   }
-  void set_mark(const Session& session, Sequence mark) {
-    sessions_.edit_row(get_slot_index(session)).replicated.mark = mark;
+  // For an applied command.
+  void advance_window(const Session& session, Sequence mark, Sequence sequence) {
+    Session& row = sessions_.edit_row(get_slot_index(session));
+    row.replicated.mark = mark;
+    row.end_sequence = std::max(row.end_sequence, sequence + 1);
   }
 
   // Returns the slot of `sequence` if it holds that command's result, and otherwise null.
@@ -147,8 +154,7 @@ class SessionTable {
                : nullptr;
   }
   const Session& insert_session(const Session::Replicated& replicated);
-  void save_session(SnapshotView& view, const Session::Replicated& session, std::size_t slot_index,
-                    SnapshotOutput& output) const;
+  void save_session(SnapshotView& view, const Session& row, std::size_t slot_index, SnapshotOutput& output) const;
   void load_session(SnapshotInput& input);
 
   Table<Session> sessions_;

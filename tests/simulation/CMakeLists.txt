@@ -126,6 +126,7 @@ flatlog_add_random_mutation_test(count_unverified_acknowledgements ${lost_commit
 flatlog_add_random_mutation_test(count_unverified_votes ${lost_commit})
 flatlog_add_random_mutation_test(durable_before_sync "without a durable majority|CHECK")
 flatlog_add_random_mutation_test(ignore_marker ${lost_commit} OTHER_SYMPTOMS)
+flatlog_add_random_mutation_test(miss_duplicate_inside_run "applied twice|CHECK")
 flatlog_add_random_mutation_test(omit_before_image "differs from the second instance")
 flatlog_add_random_mutation_test(recycle_uncovered_segment "no recovery|unexpected exit")
 flatlog_add_random_mutation_test(refuse_repeat_without_lookup "refused command applied" DATAGRAM_FAULTS)

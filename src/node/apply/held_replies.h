@@ -63,6 +63,7 @@ class HeldReplies {
   }
   // Returns whether a reply whose result was computed at `index` must be held.
   [[nodiscard]] bool is_holding(Index index) const { return index > std::max(agreed_index_, released_index_); }
+  [[nodiscard]] bool may_hold() const { return agreed_index_ != kMaxIndex; }
   [[nodiscard]] std::size_t get_count() const { return replies_.size(); }
   [[nodiscard]] bool has_agreed_reply() const {
     return !replies_.empty() && replies_.front().applied.index <= agreed_index_;

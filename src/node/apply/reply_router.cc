@@ -28,6 +28,7 @@ void ReplyRouter::send_reply(const Requester& requester, Status status, Reason r
     auto* record = channels_[requester.channel_index]->replies.emplace_record<ReplyRecord>(payload);
     CHECK(record != nullptr);
     record->connection_token = requester.connection_token;
+    record->reply_count = requester.request_count;
     record->header = {.index = index, .status = status, .reason = reason};
     return fill_header(record->header, requester, payload.size());
   }
@@ -52,7 +53,7 @@ void ReplyRouter::fill_header(ReplyHeader& header, const Requester& requester, s
   header.request_number = requester.request_number;
   if (commit_time_ns_ == 0 || requester.append_delay_ns == 0) return;
   header.commit_delay_ns = get_delay_ns(requester.read_time_ns, commit_time_ns_);
-  commit_latency_.record_latency(header.commit_delay_ns);
+  commit_latency_.record_latency(header.commit_delay_ns, requester.request_count);
 }
 
 void ReplyRouter::send_result(const Requester& requester, const WindowSlot& slot) {
@@ -125,18 +126,54 @@ void ReplyRouter::pop_query(const Requester& requester) {
   channel.max_popped_number = std::max(channel.max_popped_number, requester.request_number);
 }
 
-[[gnu::flatten]] void ReplyRouter::complete_deferred(SessionId registered_id, Nanoseconds commit_time_ns) {
+[[gnu::flatten]] void ReplyRouter::complete_deferred(std::span<const CommandResult> results, SessionId registered_id,
+                                                     Nanoseconds commit_time_ns) {
   commit_time_ns_ = commit_time_ns;
-  for (; !deferred_.empty() && deferred_.front().index <= state_.get_applied_id().index; deferred_.pop()) {
-    const Deferred& deferred = deferred_.front();
-    if (deferred.requester.type == RequestType::kCommand && deferred.requester.append_delay_ns != 0) {
-      CHECK(state_.get_last_result().outcome.index == deferred.index);
-      send_result(deferred.requester, state_.get_last_result());
+  const Index applied_index = state_.get_applied_id().index;
+  while (!deferred_.empty() && deferred_.front().index <= applied_index) {
+    Deferred& deferred = deferred_.front();
+    Requester& requester = deferred.requester;
+    std::size_t count = 1;
+    if (requester.type == RequestType::kCommand && requester.append_delay_ns != 0) {
+      CHECK_LT(applied_index - deferred.index, results.size());
+      count = complete_commands(deferred, results.last(applied_index + 1 - deferred.index));
     } else {
       complete_other_request(deferred, registered_id);
     }
+    if (count == requester.request_count) {
+      deferred_.pop();
+    } else {
+      deferred.index += count;
+      requester.sequence += count;
+      requester.request_count -= count;
+    }
   }
   commit_time_ns_ = 0;
+}
+
+inline std::size_t ReplyRouter::complete_commands(const Deferred& run, std::span<const CommandResult> results) {
+  const std::size_t size_bytes = results.front().size_bytes;
+  const std::size_t max_count = std::min<std::size_t>(run.requester.request_count, results.size());
+  Requester requester = run.requester;
+  std::size_t count = 1;
+  while (count < max_count && results[count].size_bytes == size_bytes) ++count;
+  requester.request_count = count;
+  if (count == 1) {
+    send_or_hold_reply(requester, run.index, results.front().get_bytes());
+    return 1;
+  }
+  CHECK(!may_hold_replies());
+  // Each copy has the largest size, and the next one overwrites its excess.
+  const std::size_t stride_bytes = round_up(size_bytes, 8);
+  MutableBytes output = channels_[requester.channel_index]->replies.append_record(
+      sizeof(ReplyRecord) + ((count - 1) * stride_bytes) + kMaxResultBytes);
+  CHECK(!output.empty());
+  auto* record = new (output.data()) ReplyRecord{requester.connection_token, {.index = run.index}, count};
+  fill_header(record->header, requester, size_bytes);
+  for (std::size_t number = 0; number < count; ++number) {
+    store_struct(output.subspan(sizeof(ReplyRecord) + (number * stride_bytes)), results[number].bytes);
+  }
+  return count;
 }
 
 // Answers any request but a command that appended the entry.

@@ -22,6 +22,7 @@ class ReplyRouter {
   ReplyRouter(const ClientQueues& queues, const Raft& raft, const ReplicatedState& state, const Config& config,
               Arena& arena);
 
+  // For a run, `index` and `payload` must be empty.
   void send_reply(const Requester& requester, Status status, Reason reason = Reason::kNone, Index index = 0,
                   Bytes payload = {});
   // Answers a command with the result in `slot`, which has its sequence number.
@@ -37,6 +38,8 @@ class ReplyRouter {
     deferred.requester = requester;
     deferred.requester.append_delay_ns = append_delay_ns;
   }
+  // Makes the last deferred reply, which is for an appended command, cover the `count` that were appended after it.
+  void extend_deferred_run(std::size_t count) { deferred_.back().requester.request_count += count; }
   // Answers when `round` is confirmed and `index` is applied. Returns false if too many queries wait. Drops a further
   // copy of a datagram query that still waits.
   [[nodiscard]] bool defer_query(const Requester& requester, Bytes query, std::uint64_t round, Index index);
@@ -52,8 +55,10 @@ class ReplyRouter {
   // While the id is not 0, no result can be confirmed without that silent or diverged voter.
   void set_awaited_voter_id(ReplicaId id) { awaited_voter_id_ = id; }
   [[nodiscard]] ReplicaId get_awaited_voter_id() const { return awaited_voter_id_; }
-  // Call after each applied entry, with what ReplicatedState::apply_entry returned.
-  void complete_deferred(SessionId registered_id, Nanoseconds commit_time_ns);
+  [[nodiscard]] bool may_hold_replies() const { return held_.may_hold(); }
+  // Call with the result of each ReplicatedState::apply_commands or apply_entry. Precondition: if may_hold_replies,
+  // that applied one entry.
+  void complete_deferred(std::span<const CommandResult> results, SessionId registered_id, Nanoseconds commit_time_ns);
   // Starts no further query of an embedded state machine after `max_duration_ns`.
   std::size_t complete_queries(Index commit_index, const Clock& clock, Nanoseconds max_duration_ns);
   // Answers everything that waits, because leadership was lost.
@@ -87,6 +92,8 @@ class ReplyRouter {
   // Answers kOk, once enough voters agree with the results up to `index`.
   void send_or_hold_reply(const Requester& requester, Index index, Bytes payload);
   void fill_header(ReplyHeader& header, const Requester& requester, std::size_t payload_size_bytes);
+  // Answers the first commands of `run`, whose results start `results`. Returns their count.
+  std::size_t complete_commands(const Deferred& run, std::span<const CommandResult> results);
   void complete_other_request(const Deferred& deferred, SessionId registered_id);
 
   std::vector<ClientChannel*> channels_;

@@ -173,7 +173,7 @@ void ClientAgent::make_room_for_connection(Nanoseconds now_ns) {
     if (admit_connection(slot)) continue;
     // A request that has arrived gets its reply first.
     read_connection(slot);
-    channel_.requests.publish_records();
+    requests_.publish_requests();
     if (slot.output.size_bytes > 0) send_output(slot);
     if (slot.connection != nullptr && !slot.is_admitted) close_connection(slot);
   }
@@ -236,7 +236,7 @@ std::size_t ClientAgent::read_requests(Nanoseconds now_ns) {
       continue;
     }
     read_connection(*slot);
-    channel_.requests.publish_records();
+    requests_.publish_requests();
   }
   has_read_backlog_ = ready_count >= kMaxReadsPerPoll;
   socket_wait_.record_poll(now_ns, has_read_backlog_);
@@ -339,15 +339,14 @@ void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Byte
                               .session_id = request.session_id,
                               .sequence = request.sequence,
                               .read_time_ns = read_time_ns_,
-                              .payload_checksum = compute_payload_checksum(payload),
-                              .channel_index = channel_.index,
+                              .channel_index = static_cast<std::uint16_t>(channel_.index),
                               .type = RequestType{request.frame.type},
                               .withheld_roles = slot.withheld_roles},
                              slot.identity,
                              request.mark,
                              slot.token,
                              wait_start_ns_};
-  if (!flow_control_.is_full() && channel_.requests.push_record(record, payload)) {
+  if (!flow_control_.is_full() && requests_.push_request(record, payload)) {
     flow_control_.add_request(slot.load, sizeof(RequestRecord) + payload.size());
   } else {
     flow_control_.report_overload();
@@ -357,22 +356,22 @@ void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Byte
 
 void ClientAgent::answer_request(Slot& slot, const RequestHeader& request, Status status, Reason reason,
                                  Bytes payload) {
-  queue_reply(slot,
-              {.frame = make_frame_header(request.frame.type, sizeof(ReplyHeader) + payload.size()),
-               .session_id = request.session_id,
-               .sequence = request.sequence,
-               .read_time_ns = read_time_ns_,
-               .leader_id = notice_.leader_id,
-               .status = status,
-               .reason = reason,
-               .request_interval = request_interval_},
-              payload);
+  queue_replies(slot,
+                {.frame = make_frame_header(request.frame.type, sizeof(ReplyHeader) + payload.size()),
+                 .session_id = request.session_id,
+                 .sequence = request.sequence,
+                 .read_time_ns = read_time_ns_,
+                 .leader_id = notice_.leader_id,
+                 .status = status,
+                 .reason = reason,
+                 .request_interval = request_interval_},
+                payload, 1);
 }
 
 std::size_t ClientAgent::collect_replies() {
   std::size_t count = 0;
   Nanoseconds now_ns = 0;
-  for (; count < kMaxRepliesPerPoll; ++count) {
+  while (count < kMaxRepliesPerPoll) {
     const Bytes bytes = channel_.replies.peek_record();
     if (bytes.empty()) break;
     if (count == 0) now_ns = replica_.clock.get_monotonic_ns();
@@ -383,13 +382,16 @@ std::size_t ClientAgent::collect_replies() {
       flow_control_.report_overload();
     }
     Slot* slot = find_slot(record.connection_token);
-    flow_control_.remove_request(slot == nullptr ? nullptr : &slot->load);
+    count += record.reply_count;
+    for (std::size_t number = 0; number < record.reply_count; ++number) {
+      flow_control_.remove_request(slot == nullptr ? nullptr : &slot->load);
+    }
     if (slot != nullptr) {
       if (slot->is_paused && flow_control_.may_resume(slot->load)) {
         slot->is_paused = false;
         poller_->add_connection(*slot->connection, slot->token);
       }
-      queue_reply(*slot, record.header, bytes.subspan(sizeof(record)));
+      queue_replies(*slot, record.header, bytes.subspan(sizeof(record)), record.reply_count);
     }
     channel_.replies.pop_record();
   }
@@ -397,9 +399,10 @@ std::size_t ClientAgent::collect_replies() {
   return count;
 }
 
-void ClientAgent::queue_reply(Slot& slot, const ReplyHeader& header, Bytes payload) {
-  reply_counters_.count_reply(header);
-  while (slot.output.size_bytes > kMaxUnsentBytes || !output_pool_.has_room_for(header.frame.size_bytes)) {
+void ClientAgent::queue_replies(Slot& slot, ReplyHeader header, Bytes payloads, std::size_t reply_count) {
+  reply_counters_.count_reply(header, reply_count);
+  const std::size_t size_bytes = reply_count * header.frame.size_bytes;
+  while (slot.output.size_bytes > kMaxUnsentBytes || !output_pool_.has_room_for(size_bytes)) {
     Slot& slowest = *std::ranges::max_element(slots_, {}, [](const Slot& other) { return other.output.size_bytes; });
     // Its replies may only be waiting for their turn.
     if (send_output(slowest) || slowest.connection == nullptr) {
@@ -411,8 +414,16 @@ void ClientAgent::queue_reply(Slot& slot, const ReplyHeader& header, Bytes paylo
     close_connection(slowest);
     if (&slowest == &slot) return;
   }
-  output_pool_.append_bytes(slot.output, view_bytes(header));
-  output_pool_.append_bytes(slot.output, payload);
+  const std::size_t payload_size_bytes = header.frame.size_bytes - sizeof(header);
+  for (std::size_t number = 0; number < reply_count; ++number) {
+    const MutableBytes frame = output_buffer_.subspan(number * header.frame.size_bytes);
+    store_struct(frame, header);
+    store_struct(frame.subspan(offsetof(ReplyHeader, sequence)), header.sequence + number);
+    store_struct(frame.subspan(offsetof(ReplyHeader, index)), header.index == 0 ? 0 : header.index + number);
+    copy_bytes(frame.subspan(sizeof(header)),
+               payloads.subspan(number * round_up(payload_size_bytes, 8), payload_size_bytes));
+  }
+  output_pool_.append_bytes(slot.output, output_buffer_.first(size_bytes));
   schedule_send(slot);
 }
 

@@ -9,7 +9,7 @@
 #include "base/agent.h"
 #include "base/counter.h"
 #include "base/fixed_queue.h"
-#include "node/channels.h"
+#include "node/command_run.h"
 #include "node/frontend/connection_table.h"
 #include "node/frontend/datagram_channel_table.h"
 #include "node/frontend/excess_connections.h"
@@ -106,7 +106,8 @@ class ClientAgent final : public Agent {
   void answer_request(Slot& slot, const RequestHeader& request, Status status, Reason reason, Bytes payload = {});
 
   std::size_t collect_replies();
-  void queue_reply(Slot& slot, const ReplyHeader& header, Bytes payload);
+  // `payloads` is as after a ReplyRecord.
+  void queue_replies(Slot& slot, ReplyHeader header, Bytes payloads, std::size_t reply_count);
   void schedule_send(Slot& slot);
   std::size_t send_replies(Nanoseconds now_ns);
   // Returns false if the connection did not accept everything that it was offered.
@@ -118,6 +119,7 @@ class ClientAgent final : public Agent {
   std::atomic<std::size_t> connection_count_ = 0;
   ExcessConnections excess_;  // Client connections that are not admitted.
   ClientChannel channel_;
+  RequestWriter requests_{channel_.requests};
   FlowControl flow_control_;
   SocketWaitEstimator socket_wait_;
   OutputPool output_pool_;

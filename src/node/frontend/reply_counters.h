@@ -21,9 +21,9 @@ struct RequestCounts {
 // The replies that one agent sent to commands, queries and session requests.
 class ReplyCounters {
  public:
-  void count_reply(const ReplyHeader& header) {
+  void count_reply(const ReplyHeader& header, std::uint64_t count = 1) {
     if (RequestType{header.frame.type} >= RequestType::kWatchLeader) return;
-    counters_[static_cast<std::size_t>(header.status)][static_cast<std::size_t>(header.reason)].add();
+    counters_[static_cast<std::size_t>(header.status)][static_cast<std::size_t>(header.reason)].add(count);
   }
 
   // Any thread.

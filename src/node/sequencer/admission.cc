@@ -1,8 +1,14 @@
 #include "node/sequencer/admission.h"
 
+#include "node/command_run.h"
 #include "node/snapshot/snapshot_schedule.h"
 
 namespace flatlog {
+namespace {
+
+constexpr Sequence kEndSequence = Session::kClosingMark - kMaxWindowSize;  // The first invalid number.
+
+}  // namespace
 
 Admission::Admission(const ReplicaView& replica, InjectedFaults& faults, const ClientQueues& queues, Raft& raft,
                      const ReplicatedLog& log, ReplicatedState& state, ReplyRouter& replies, Arena& arena)
@@ -99,13 +105,15 @@ bool Admission::check_overload(const RequestRecord& record) {
 std::size_t Admission::admit_group(RecordQueue& queue) {
   if (queue.peek_record().empty()) return 0;
   std::size_t count = 0;
-  for (; count < kGroupSize && !(group_[count] = queue.peek_record()).empty(); ++count) {
+  std::size_t request_count = 0;
+  for (; request_count < kGroupSize && !(group_[count] = queue.peek_record()).empty(); ++count) {
     queue.pop_record();
     const Requester& requester = RecordQueue::get_header<RequestRecord>(group_[count]).requester;
+    request_count += requester.request_count;
     if (raft_.is_leader()) state_.get_sessions().prefetch_window_slot(requester.session_id, requester.sequence);
     if (requester.is_datagram()) orderer_.prefetch_channel(requester);
   }
-  has_group_space_ = raft_.is_leader() && check_space(kMaxCommandBytes, count - 1) == Reason::kNone;
+  has_group_space_ = raft_.is_leader() && check_space(kMaxCommandBytes, request_count - 1) == Reason::kNone;
   admits_commands_ = is_serving();
   std::size_t admitted_bytes = 0;
   for (const Bytes bytes : std::span(group_).first(count)) {
@@ -114,15 +122,52 @@ std::size_t Admission::admit_group(RecordQueue& queue) {
     const auto& record = RecordQueue::get_header<RequestRecord>(bytes);
     const RequestType type = record.requester.type;
     if (admits_commands_ && (type == RequestType::kCommand || type == RequestType::kQuery)) {
-      overload_.record_request(describe_load(record), now_ns_);
+      overload_.record_request(describe_load(record), now_ns_, record.requester.request_count);
     }
     if (record.requester.is_datagram()) {
       admit_datagram_request(bytes);
+    } else if (is_command_run(record.requester)) {
+      admit_run(record, bytes.subspan(sizeof(RequestRecord)));
     } else {
       admit_record(record, bytes.subspan(sizeof(RequestRecord)));
     }
   }
-  return count;
+  return request_count;
+}
+
+void Admission::admit_run(RequestRecord record, Bytes commands) {
+  record.requester.request_count = 1;
+  while (!commands.empty()) {
+    const Index previous_index = log_.get_last_index();
+    const RunCommand command = take_run_command(commands);
+    record.requester.payload_checksum = command.payload_checksum;
+    admit_record(record, command.payload);
+    ++record.requester.sequence;
+    if (!commands.empty() && log_.get_last_index() != previous_index) extend_run(record, commands);
+  }
+}
+
+[[gnu::flatten]] void Admission::extend_run(RequestRecord& record, Bytes& commands) {
+  Requester& requester = record.requester;
+  const SessionTable& sessions = state_.get_sessions();
+  Session& session = *sessions.find_session(requester.session_id);
+  const Sequence first_sequence = requester.sequence;
+  if (first_sequence != session.admitted_end_sequence) return;
+  const Sequence mark = session.admitted_mark;
+  const Sequence end_sequence = std::min(mark + session.replicated.window_size, kEndSequence);
+  const Index previous_index = log_.get_last_index();
+  for (bool is_refused = false; !is_refused && !commands.empty() && requester.sequence < end_sequence;
+       ++requester.sequence) {
+    const RunCommand command = take_run_command(commands);
+    requester.payload_checksum = command.payload_checksum;
+    is_refused = !check_role(requester, command.payload) || !reserve_space(requester, command.payload.size()) ||
+                 !check_overload(record);
+    if (!is_refused) append_command(requester, mark, command.payload);
+  }
+  const std::size_t count = log_.get_last_index() - previous_index;
+  session.admitted_end_sequence = first_sequence + count;
+  sessions.get_window_slot(session, first_sequence + count - 1).admitted_index = log_.get_last_index();
+  replies_.extend_deferred_run(count);
 }
 
 void Admission::admit_datagram_request(Bytes record) {
@@ -200,6 +245,7 @@ void Admission::adopt_session(Session& session) const {
   if (session.admission_term == term) return;
   session.admission_term = term;
   session.admitted_mark = session.replicated.mark;
+  session.admitted_end_sequence = session.end_sequence;
   session.last_request_ns = raft_.get_running_time_ns();
 }
 
@@ -235,7 +281,7 @@ void Admission::admit_command(const RequestRecord& record, Session& session, Byt
   const Requester& requester = record.requester;
   Sequence mark = record.mark;
   const Sequence sequence = requester.sequence;
-  if (mark == 0 || mark > sequence || sequence >= Session::kClosingMark - kMaxWindowSize) {
+  if (mark == 0 || mark > sequence || sequence >= kEndSequence) {
     return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kMarkAboveSequence);
   }
   mark = std::max(mark, session.admitted_mark);
@@ -246,10 +292,8 @@ void Admission::admit_command(const RequestRecord& record, Session& session, Byt
   const SessionTable& sessions = state_.get_sessions();
   WindowSlot& slot = sessions.get_window_slot(session, sequence);
   if (sessions.find_result(session, sequence) != nullptr) return replies_.send_result(requester, slot);
-  const bool is_appended = is_in_flight(requester, slot.admitted_index);
-  if (!is_appended && !has_required_role(requester, payload)) {
-    return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kPermissionDenied);
-  }
+  const bool is_appended = is_in_flight(session, sequence);
+  if (!is_appended && !check_role(requester, payload)) return;
   if (requester.is_datagram() && (requester.is_repeat != 0 || !replies_.has_room_for_datagram())) {
     // A repeat that is not in the log was refused the first time, and stays refused. One that is gets the first's
     // reply.
@@ -260,26 +304,43 @@ void Admission::admit_command(const RequestRecord& record, Session& session, Byt
   if (replies_.get_awaited_voter_id() != 0) return replies_.send_reply(requester, Status::kBusy, Reason::kLogFull);
   if (!reserve_space(requester, payload.size()) || !check_overload(record)) return;
   session.admitted_mark = mark;
-  slot.admitted_index = raft_.append_entry({.session_id = requester.session_id,
-                                            .sequence = sequence,
-                                            .payload_checksum = requester.payload_checksum,
-                                            .mark_distance = static_cast<std::uint16_t>(sequence - mark),
-                                            .type = EntryType::kCommand},
-                                           payload);
+  session.admitted_end_sequence = std::max(session.admitted_end_sequence, sequence + 1);
+  slot.admitted_index = append_command(requester, mark, payload);
   defer_appended(requester, slot.admitted_index);
 }
 
-bool Admission::has_required_role(const Requester& requester, Bytes command) const {
-  const auto get_required_role = state_.get_type().get_required_role;
-  return requester.withheld_roles == 0 || get_required_role == nullptr ||
-         (requester.withheld_roles & static_cast<std::uint8_t>(get_required_role(command))) == 0;
+Index Admission::append_command(const Requester& requester, Sequence mark, Bytes payload) {
+  return raft_.append_entry({.session_id = requester.session_id,
+                             .sequence = requester.sequence,
+                             .payload_checksum = requester.payload_checksum,
+                             .mark_distance = static_cast<std::uint16_t>(requester.sequence - mark),
+                             .type = EntryType::kCommand},
+                            payload);
 }
 
-// Returns whether the entry at `index` is the requester's command, and not yet applied.
-bool Admission::is_in_flight(const Requester& requester, Index index) const {
-  if (index <= state_.get_applied_id().index || index > log_.get_last_index()) return false;
-  const EntryHeader header = replica_.ring.get_entry(index).header;
-  return header.session_id == requester.session_id && header.sequence == requester.sequence;
+bool Admission::check_role(const Requester& requester, Bytes command) {
+  if (requester.withheld_roles == 0) return true;
+  const auto get_required_role = state_.get_type().get_required_role;
+  if (get_required_role == nullptr ||
+      (requester.withheld_roles & static_cast<std::uint8_t>(get_required_role(command))) == 0) {
+    return true;
+  }
+  replies_.send_reply(requester, Status::kInvalidRequest, Reason::kPermissionDenied);
+  return false;
+}
+
+// Returns whether the command is appended, and not yet applied. A command inside a run is found through the slot of the
+// run's last one. That is not reused before the mark has passed the whole run.
+bool Admission::is_in_flight(const Session& session, Sequence sequence) const {
+  const Sequence end_sequence = std::min(sequence + kMaxRunLength, session.admitted_end_sequence);
+  for (Sequence later = sequence; later < end_sequence; ++later) {
+    const Index index = state_.get_sessions().get_window_slot(session, later).admitted_index - (later - sequence);
+    if (index <= state_.get_applied_id().index || index > log_.get_last_index()) continue;
+    const EntryHeader header = replica_.ring.get_entry(index).header;
+    if (header.type == EntryType::kCommand && header.session_id == session.replicated.id && header.sequence == sequence)
+      return true;
+  }
+  return false;
 }
 
 void Admission::admit_registration(const Requester& requester, std::uint64_t identity, const RegisterRequest& request) {

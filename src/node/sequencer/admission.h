@@ -39,13 +39,19 @@ class Admission {
 
   std::size_t admit_group(RecordQueue& queue);
   void admit_datagram_request(Bytes record);
+  void admit_run(RequestRecord record, Bytes commands);
+  // Appends the first `commands` that need no search for a duplicate, and advances both arguments past them.
+  // Precondition: the command before `record` is the last entry.
+  void extend_run(RequestRecord& record, Bytes& commands);
   void admit_record(const RequestRecord& record, Bytes payload);
   void admit_request(const RequestRecord& record, Bytes payload);
   void admit_query(const RequestRecord& record, Bytes payload);
   void admit_session_request(const RequestRecord& record, Bytes payload);
   void admit_command(const RequestRecord& record, Session& session, Bytes payload);
-  [[nodiscard]] bool has_required_role(const Requester& requester, Bytes command) const;
-  [[nodiscard]] bool is_in_flight(const Requester& requester, Index index) const;
+  Index append_command(const Requester& requester, Sequence mark, Bytes payload);
+  // Returns false, after refusing the command, if its connection lacks the role for it.
+  bool check_role(const Requester& requester, Bytes command);
+  [[nodiscard]] bool is_in_flight(const Session& session, Sequence sequence) const;
   void admit_registration(const Requester& requester, std::uint64_t identity, const RegisterRequest& request);
   void admit_member_request(const Requester& requester, const MemberRequest& request);
   void admit_wall_clock_request(const Requester& requester, const WallClockRequest& request);

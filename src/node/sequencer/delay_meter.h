@@ -36,7 +36,9 @@ class DelayMeter {
   // Forgets all measurements.
   void restart(Nanoseconds now_ns, Index last_index, Index applied_index);
 
-  void record_request(Nanoseconds input_delay_ns) { input_delay_.add_value(input_delay_ns); }
+  void record_request(Nanoseconds input_delay_ns, std::size_t count) {
+    input_delay_.add_value(input_delay_ns, static_cast<std::int64_t>(count));
+  }
   void record_accepted_query() { ++query_count_; }
   void record_overflow() { ++overflow_count_; }
   // Call after each cycle's appends. Returns a sample once per millisecond.
@@ -54,9 +56,9 @@ class DelayMeter {
   };
 
   struct Mean {
-    void add_value(Nanoseconds value_ns) {
-      total_ns += value_ns;
-      ++count;
+    void add_value(Nanoseconds value_ns, std::int64_t value_count = 1) {
+      total_ns += value_ns * value_count;
+      count += value_count;
     }
     [[nodiscard]] std::optional<Nanoseconds> get_value() const {
       return count == 0 ? std::nullopt : std::optional(total_ns / count);

@@ -27,13 +27,16 @@ class OverloadController {
 
   // Call when a leader starts to serve, and when it stops.
   void restart(Nanoseconds now_ns, Index last_index, Index applied_index);
-  // Call for each command and query that reaches the sequencer.
-  void record_request(const Request& request, Nanoseconds now_ns) {
-    meter_.record_request(request.input_delay_ns);
+  // Call for each command and query that reaches the sequencer, or once for `count` equal ones.
+  void record_request(const Request& request, Nanoseconds now_ns, std::size_t count = 1) {
+    meter_.record_request(request.input_delay_ns, count);
     ConnectionState& connection = connections_[request.connection_index];
     active_count_ += connection.request_time_ns <= period_start_ns_ ? 1 : 0;
     const Nanoseconds gap_ns = std::min(now_ns - std::exchange(connection.request_time_ns, now_ns), kMaxGapNs);
     connection.mean_gap_ns += (gap_ns - connection.mean_gap_ns) / kGapAveragingCount;
+    for (; count > 1 && connection.mean_gap_ns >= kGapAveragingCount; --count) {
+      connection.mean_gap_ns -= connection.mean_gap_ns / kGapAveragingCount;
+    }
   }
   // Call for each request that is refused because the ring or log is full.
   void record_overflow() { meter_.record_overflow(); }

@@ -22,7 +22,7 @@ constexpr Index kMaxPostponedCount = 256;
 // A leader whose polls are further apart leaves none, because they would wait for several such intervals.
 // The polls of an embedded state machine may be far apart because of its own commands.
 constexpr Nanoseconds kRarePollIntervalNs = 200 * kMicrosecond;
-constexpr Index kAppliesPerClockRead = 32;
+constexpr Index kAppliesPerClockRead = 64;
 // A leader without input is polled this often, for its timers and for everything that has_work does not check.
 constexpr Nanoseconds kIdlePollIntervalNs = 100 * kMicrosecond;
 
@@ -337,29 +337,38 @@ std::size_t Sequencer::apply_entries() {
   const bool is_embedded = raft_.get_options().is_embedded;  // Its commands can take any time.
   const Nanoseconds start_ns =
       leader_term_ != 0 || is_embedded || entry_count > kAppliesPerClockRead ? clock.get_monotonic_ns() : 0;
-  ReplicatedState& state = parts_.state;
-  while (applied_index_ < last_index) {
+  // A held reply needs the result checksum at its own index.
+  const Index max_group_size =
+      is_embedded || (leader_term_ != 0 && replies_.may_hold_replies()) ? 1 : ReplicatedState::kPrefetchGroupSize;
+  for (Index checked_index = applied_index_; applied_index_ < last_index;) {
     if (prefetched_index_ <= applied_index_) prefetch_entries();
-    parts_.ring.prefetch_entry(applied_index_ + 2 * ReplicatedState::kPrefetchGroupSize);
-    const Entry entry = parts_.ring.get_entry(++applied_index_);
-    const SessionId registered_id = state.apply_entry(entry);
-    record_applied_entry(entry);
-    if (leader_term_ != 0) replies_.complete_deferred(registered_id, start_ns);
+    apply_group(std::min(std::min(last_index, prefetched_index_) - applied_index_, max_group_size), start_ns);
+    if (start_ns == 0 || (!is_embedded && applied_index_ < checked_index + kAppliesPerClockRead)) continue;
+    checked_index = applied_index_;
     // A slow state machine must not keep this replica silent for an election timeout, or count as a pause.
-    if ((is_embedded || applied_index_ % kAppliesPerClockRead == 0) && start_ns != 0 &&
-        clock.get_monotonic_ns() - start_ns > raft_.get_timing().liveness_interval_ns) {
-      break;
-    }
+    if (clock.get_monotonic_ns() - start_ns > raft_.get_timing().liveness_interval_ns) break;
   }
-  if (leader_term_ != 0 && state.get_settings().state_machine_id == 0) admission_.update_settings();
+  if (leader_term_ != 0 && parts_.state.get_settings().state_machine_id == 0) admission_.update_settings();
   return applied_index_ - previous_index;
 }
 
-inline void Sequencer::record_applied_entry(const Entry& entry) {
-  if (parts_.snapshot_source != nullptr) parts_.snapshot_source->record_entry(entry);
-  if (entry.header.type != EntryType::kCommand || entry.header.index <= recovered_index_) return;
-  parts_.result_counter.count_result(parts_.state.get_last_result().get_result(), entry.header.timestamp_ns,
-                                     poll_time_ns_);
+// Applies up to `max_count` commands, or one other entry.
+void Sequencer::apply_group(std::size_t max_count, Nanoseconds commit_time_ns) {
+  ServingSource* snapshot_source = parts_.snapshot_source;
+  const std::span<const CommandResult> results = parts_.state.apply_commands(parts_.ring, max_count);
+  SessionId registered_id = 0;
+  if (results.empty()) {
+    const Entry entry = parts_.ring.get_entry(++applied_index_);
+    registered_id = parts_.state.apply_entry(entry);
+    if (snapshot_source != nullptr) snapshot_source->record_entry(entry);
+  } else if (snapshot_source != nullptr) {
+    snapshot_source->record_commands(parts_.ring, results.size());
+  }
+  for (const CommandResult& result : results) {
+    if (++applied_index_ <= recovered_index_) continue;
+    parts_.result_counter.count_result(result.get_bytes(), result.timestamp_ns, poll_time_ns_);
+  }
+  if (leader_term_ != 0) replies_.complete_deferred(results, registered_id, commit_time_ns);
 }
 
 // Prefetches one group, unless kMaxPrefetchLead prefetched entries already wait.

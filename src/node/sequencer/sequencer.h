@@ -81,7 +81,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   std::size_t receive_fetched_entries();
   std::size_t advance_install();
   std::size_t apply_entries();
-  void record_applied_entry(const Entry& entry);
+  void apply_group(std::size_t max_count, Nanoseconds commit_time_ns);
   void prefetch_entries();
   void publish_log();
   std::size_t publish_notice();

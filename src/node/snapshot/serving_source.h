@@ -27,6 +27,12 @@ class ServingSource final : public SnapshotSource, public Task {
       record_rare_entry(entry);
     }
   }
+  // The same for the last `count` applied entries, which are commands.
+  void record_commands(const EntryRing& ring, std::size_t count) {
+    const Index last_index = state_.get_applied_id().index;
+    applied_bytes_ += ring.get_bytes_after(last_index - count) - ring.get_bytes_after(last_index);
+    for (; oracle_ != nullptr && count > 0; --count) oracle_->record_entry(ring.get_entry(last_index + 1 - count));
+  }
   void finish_recovery() {
     has_recovered_ = true;
     publish_progress();

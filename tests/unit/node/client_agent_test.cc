@@ -100,7 +100,10 @@ class ClientAgentTest : public testing::Test {
     RecordQueue& queue = agents_[agent_index].get_channel().requests;
     for (; !queue.peek_record().empty(); queue.pop_record()) {
       const auto record = load_struct<RequestRecord>(queue.peek_record());
-      sequences.push_back(unanswered_.emplace_back(record.requester).sequence);
+      Requester requester = record.requester;
+      for (std::size_t count = std::exchange(requester.request_count, 1); count > 0; --count, ++requester.sequence) {
+        sequences.push_back(unanswered_.emplace_back(requester).sequence);
+      }
       last_wait_ns_ = clock_.get_monotonic_ns() - record.wait_start_ns;
       max_wait_ns_ = std::max(max_wait_ns_, last_wait_ns_);
     }
