@@ -32,12 +32,13 @@ std::optional<Index> find_snapshot(EntryStream stream) {
 
 }  // namespace
 
-LogReplay::LogReplay(AuditSource source, const StateMachineType& type, PageSize page_size)
+LogReplay::LogReplay(AuditSource source, const StateMachineType& type, ReplayMode mode)
     : source_(std::move(source)),
-      state_(type, page_size),
+      state_(type, mode == ReplayMode::kServer ? PageSize::kHuge : PageSize::kNormal),
       access_(source_.config_path, source_.archive_directories, source_.certificate_name, source_.node_id,
               source_.unavailable_timeout_ns) {
   check_state_machine(access_.get_state_machine_name(), type);
+  access_.set_merges_frames(mode == ReplayMode::kLibrary);
 }
 
 void LogReplay::set_range(Index start_index, Index last_index) {

@@ -13,11 +13,15 @@
 
 namespace flatlog {
 
+// kServer is for a process that does little else. It takes huge pages, and applies each frame while that is in the
+// cache.
+enum class ReplayMode : std::uint8_t { kLibrary, kServer };
+
 // Brings a copy of the state to `start_index` and then on to `last_index`, from a cluster and archives.
 class LogReplay {
  public:
   // `type` outlives it. Throws Error if the source is empty, or is not of one cluster of that type.
-  LogReplay(AuditSource source, const StateMachineType& type, PageSize page_size = PageSize::kNormal);
+  LogReplay(AuditSource source, const StateMachineType& type, ReplayMode mode = ReplayMode::kLibrary);
   ~LogReplay() { stop_source_.request_stop(); }
   LogReplay(const LogReplay&) = delete;
   LogReplay& operator=(const LogReplay&) = delete;

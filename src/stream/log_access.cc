@@ -32,7 +32,7 @@ ChainedStream LogAccess::open_stream(const ReadPosition& position, Index last_in
   return {open_live_stream({.first_index = position.next_index,
                             .previous_checksum = position.previous_checksum,
                             .last_index = last_index,
-                            .merges_frames = true,
+                            .merges_frames = merges_frames_,
                             .is_subscriber = true,
                             .on_disconnect = std::move(on_disconnect)}),
           archive_ ? &*archive_ : nullptr};

@@ -15,6 +15,8 @@ class LogAccess {
   // Returns where a reader starts: `position` if it is a saved one or `start` needs no search. A search blocks, and
   // throws ClusterUnavailable and IndexNotRetained.
   ReadPosition find_start_position(const StartPoint& start, const ReadPosition& position);
+  // For the streams that are opened later. See EntryStreamOptions; the default is true.
+  void set_merges_frames(bool merges_frames) { merges_frames_ = merges_frames; }
   // Opens a subscriber's stream.
   ChainedStream open_stream(const ReadPosition& position, Index last_index,
                             std::function<void(const Disconnect&)> on_disconnect);
@@ -39,6 +41,7 @@ class LogAccess {
   std::optional<ArchiveStream> archive_;
   ReplicaId node_id_;
   Nanoseconds unavailable_timeout_ns_;
+  bool merges_frames_ = true;
 };
 
 }  // namespace flatlog
