@@ -61,6 +61,7 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 - [The rules of ledger version 3](card-ledger.md)
 - [The tables of card holds, outcomes and batches](card-tables.md)
 - [Loading a clearing file once](clearing-load.md)
+- [A card hold in 24 bytes](packed-holds.md)
 - [The ledger's tables](ledger-tables.md)
 - [Repeats at any age, in bounded memory](ledger-ids.md)
 - [Draining overdue timers](expiry-pacing.md)

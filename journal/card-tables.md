@@ -75,7 +75,7 @@ check that `held` sums up is a weighted sum that any number of threads can compu
 
 ## 24 bytes for time-ordered hold ids
 
-Not built. Message ids stay arbitrary, but a network can choose time-ordered hold ids, and no rule depends on where a hold is
+Not built; [packed holds](packed-holds.md) reach that size in another way, and for derived ids too. Message ids stay arbitrary, but a network can choose time-ordered hold ids, and no rule depends on where a hold is
 stored, apart from two:
 
 - Capacity would count pages, so `holds_full` would depend on the data.

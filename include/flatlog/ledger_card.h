@@ -19,8 +19,13 @@ using Id = HoldId;
 inline constexpr std::uint32_t kMaxClockLeadS = 60;  // How far origin_time_s may be ahead of log time.
 inline constexpr std::uint32_t kBatchRetentionS = 400 * 24 * 60 * 60;
 inline constexpr std::uint32_t kMaxRowNumber = 1'000'000'000;
+// With packed holds, up to this many of max_card_records are kept for new batches.
+inline constexpr std::uint32_t kMaxBatchReserveCount = 65'536;
 
-// Returns the first 16 bytes of the SHA-256 of `key`, as a little-endian integer. Thread-safe.
+inline constexpr unsigned kDerivedIdZeroBits = 40;
+
+// Returns the first 16 bytes of the SHA-256 of `key`, as a little-endian integer, with the low kDerivedIdZeroBits bits
+// cleared. A hold with such an id takes half the memory. Thread-safe.
 Id derive_id(Bytes key) noexcept;
 inline Id derive_id(std::string_view key) noexcept { return derive_id(std::as_bytes(std::span(key))); }
 

@@ -30,6 +30,8 @@ struct StateMachineSettings {
   std::array<std::uint64_t, 6> parameters{};
 
   bool operator==(const StateMachineSettings&) const = default;
+  // See StateMachineType::has_extra_capacity.
+  [[nodiscard]] std::uint64_t get_extra_capacity() const { return parameters.back(); }
 };
 
 struct CommandContext {
@@ -108,6 +110,7 @@ class StateMachine {
 
   // Returns the used amount of each capacity, for metrics.
   [[nodiscard]] virtual std::array<std::uint64_t, 6> get_occupancy() const { return {}; }
+  [[nodiscard]] virtual std::uint64_t get_extra_occupancy() const { return 0; }
 };
 
 // The integer keys of the configuration table that has the state machine's name.
@@ -132,6 +135,8 @@ struct StateMachineType {
   // If set, the leader refuses a command with kPermissionDenied unless the client's certificate has this role. It runs
   // on the hot path, and `command` is any bytes that a client sent.
   CommandRole (*get_required_role)(Bytes command) noexcept = nullptr;
+  // Makes the last parameter a seventh capacity. It must have been 0 in earlier builds.
+  bool has_extra_capacity = false;
 };
 
 }  // namespace flatlog

@@ -92,6 +92,18 @@ groups:
         annotations:
           summary: A table is over 80% full.
           description: Raise the key in the table label, with a rolling restart.
+      - alert: FlatlogTableFillsSoon
+        # The value is the time until the table is full: under 2 hours at the growth of the last 30 minutes, or under
+        # 7 days at that of the last day.
+        expr: >-
+          ((flatlog_table_capacity - flatlog_table_used) / (deriv(flatlog_table_used[30m]) > 0) < 2 * 3600
+          or (flatlog_table_capacity - flatlog_table_used) / (deriv(flatlog_table_used[1d]) > 0) < 7 * 86400)
+          and flatlog_table_used{table!~"max_remembered_ids|max_sessions|max_window_slots"} / flatlog_table_capacity > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.table }} will be full in {{ $value | humanizeDuration }} at its present growth."
+          description: Raise the key in the table label, with a rolling restart.
       - alert: FlatlogRingAlmostFull
         expr: flatlog_ring_used_bytes / flatlog_ring_capacity_bytes > 0.5
         for: 30s

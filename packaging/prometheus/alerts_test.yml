@@ -158,6 +158,23 @@ tests:
             exp_annotations:
               summary: A table is over 80% full.
               description: Raise the key in the table label, with a rolling restart.
+  - interval: 1m
+    input_series:
+      - {series: 'flatlog_table_used{job="flatlog",instance="a",table="max_packed_holds"}', values: 594000+60x30}
+      - {series: 'flatlog_table_capacity{job="flatlog",instance="a",table="max_packed_holds"}', values: 1000000x30}
+      - {series: 'flatlog_table_used{job="flatlog",instance="a",table="max_accounts"}', values: 600000+6x30}
+      - {series: 'flatlog_table_capacity{job="flatlog",instance="a",table="max_accounts"}', values: 1000000x30}
+      - {series: 'flatlog_table_used{job="flatlog",instance="a",table="max_card_records"}', values: 0+10000x30}
+      - {series: 'flatlog_table_capacity{job="flatlog",instance="a",table="max_card_records"}', values: 1000000x30}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: FlatlogTableFillsSoon}
+      - eval_time: 20m
+        alertname: FlatlogTableFillsSoon
+        exp_alerts:
+          - exp_labels: {job: flatlog, instance: a, table: max_packed_holds, severity: warning}
+            exp_annotations:
+              summary: max_packed_holds will be full in 4d 16h 26m 40s at its present growth.
+              description: Raise the key in the table label, with a rolling restart.
   - interval: 15s
     input_series:
       - {series: 'flatlog_ring_used_bytes{job="flatlog",instance="a"}', values: 1x4 60x40}

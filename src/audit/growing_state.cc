@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/capacities.h"
 #include "session/snapshot_buffer.h"
 
 namespace flatlog {
@@ -44,13 +45,14 @@ StateMachineOptions make_options(const StateMachineType& type, const StateMachin
     const std::string& name = type.capacity_names[index];
     if (!name.empty() && settings.capacities[index] != 0) options[name] = settings.capacities[index];
   }
+  if (type.has_extra_capacity) options[type.parameter_names.back()] = settings.get_extra_capacity();
   return options;
 }
 
 bool has_capacity_for(const ReplicatedState& state, const ClusterSettings& settings) {
-  const ClusterSettings& local = state.get_local_settings();
-  return settings.max_sessions <= local.max_sessions && settings.max_window_slots <= local.max_window_slots &&
-         std::ranges::equal(settings.state_machine.capacities, local.state_machine.capacities, std::less_equal());
+  ClusterSettings needed = state.get_local_settings();
+  combine_capacities(needed, settings, state.get_type().has_extra_capacity, std::ranges::max);
+  return needed == state.get_local_settings();
 }
 
 }  // namespace

@@ -119,7 +119,7 @@ LoadOptions make_load_options(const Workload& workload, const RunIdentity& ident
   const StateMachineSettings& settings = leader.settings.state_machine;
   generator.identity = identity;
   const CardModelOptions card_model{identity.first_account_id, workload.account_count,
-                                    static_cast<std::int64_t>(settings.parameters[2])};
+                                    static_cast<std::int64_t>(settings.parameters[2]), settings.get_extra_capacity()};
   return {.generator = std::move(generator),
           .verifier = {.model = {.first_account_id = identity.first_account_id,
                                  .account_count = workload.account_count,
@@ -144,7 +144,8 @@ void check_capacities(const Workload& workload, const Config& config, const Repl
     throw_error(R"(state_machine = "{}", but the benchmark needs "ledger")", config.state_machine);
   }
   const StateMachineSettings& settings = leader.settings.state_machine;
-  const std::uint64_t record_count = estimate_card_record_count(workload, settings.parameters[2]);
+  const std::uint64_t record_count =
+      estimate_card_record_count(workload, settings.parameters[2], settings.get_extra_capacity());
   if (const std::uint64_t free_count = settings.capacities[5] - leader.state_machine_occupancy[5];
       workload.commands == CommandSet::kCard && record_count > free_count) {
     throw_error("the run needs {} card records, and {} are free; raise ledger.max_card_records, or lower the rate",

@@ -47,7 +47,7 @@ CardMessage CardFlows::make_message(Operation operation, const OpenHold& hold, N
                        .currency = kRunCurrency},
                       hold};
   if (!needs_open_hold(operation)) message.next_hold.hold_id = id.high;
-  message.request.hold_id = scramble_id({.low = id.low, .high = message.next_hold.hold_id});
+  message.request.hold_id = {.low = id.low, .high = message.next_hold.hold_id};
   fill_message(operation, message);
   if (message.request.operation != card::Operation::kAdjust) last_request_ = message.request;
   return message;

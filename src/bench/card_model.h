@@ -3,7 +3,7 @@
 
 #include <cstdint>
 #include <deque>
-#include <set>
+#include <map>
 #include <utility>
 #include <vector>
 
@@ -16,13 +16,15 @@ struct CardModelOptions {
   ledger::AccountId first_account_id = 0;
   std::uint64_t account_count = 0;
   std::int64_t id_retention_s = 0;
+  std::uint64_t max_packed_holds = 0;
 };
 
 // Every party of a message exists and is active, every hold has a timeout, no amount overflows, no id conflicts, and
-// the table never fills. The ledger has no other card holds and batches, unless none of the model's holds expires.
+// the table never fills. Only `captured` keeps a hold from fitting a packed row. The ledger has had no other accounts,
+// unless none of the model's holds expires.
 class CardModel {
  public:
-  explicit CardModel(const CardModelOptions& options) : options_(options), accounts_(options.account_count) {}
+  explicit CardModel(const CardModelOptions& options);
 
   // Does what the ledger does before an entry with log time `time_ns`.
   void run_timers(Nanoseconds time_ns);
@@ -37,6 +39,7 @@ class CardModel {
     ledger::Amount held = 0;
     ledger::Amount credit_limit = 0;
     std::uint32_t version = 0;
+    std::uint32_t rank = 0;
   };
 
   struct Hold {
@@ -44,7 +47,12 @@ class CardModel {
     ledger::Amount remaining = 0;
     ledger::Amount captured = 0;
     std::int64_t deadline_s = 0;
-    std::size_t position = 0;  // In hold_keys_.
+    std::size_t position = 0;  // In hold_keys_, or kFirstPackedPosition plus a packed row's address.
+  };
+
+  struct Partition {
+    std::size_t used_count = 0;
+    std::vector<std::size_t> freed_positions;
   };
 
   struct MessageOutcome {
@@ -58,14 +66,18 @@ class CardModel {
   ledger::card::Result apply_message(const ledger::card::EncodedRequest& request, Hold& hold, Index index);
   MessageOutcome evaluate_message(const ledger::card::EncodedRequest& request, Hold& hold, Index index);
   void move_funds(const ledger::card::EncodedRequest& post, ledger::Balance amount);
-  void store_hold(std::uint64_t key, Hold hold);
+  void store_hold(ledger::card::Id id, Hold hold);
+  std::size_t take_position(ledger::card::Id id, const Hold& hold, bool may_pack);
+  void remove_hold(std::uint64_t key);
 
   CardModelOptions options_;
   Nanoseconds time_ns_ = 0;
   std::vector<Account> accounts_;
+  std::uint32_t account_count_ = 0;
   PagedMap<Hold> holds_;
-  std::vector<std::uint64_t> hold_keys_;                      // The ledger's list of holds.
-  std::set<std::pair<std::int64_t, std::size_t>> deadlines_;  // With the position.
+  std::vector<Partition> partitions_;
+  std::vector<std::uint64_t> hold_keys_;                                     // The ledger's list of holds.
+  std::map<std::pair<std::int64_t, std::size_t>, std::uint64_t> deadlines_;  // The keys, by deadline and position.
   PagedMap<MessageOutcome> outcomes_;
   std::deque<std::pair<std::int64_t, std::uint64_t>> outcome_keys_;  // With the origin time, first recorded first.
 };

@@ -34,6 +34,8 @@ constexpr std::size_t kMaxWorkerCount = 8;
 constexpr double kRatePerBackgroundCpu = 150'000;  // For one observer, or four subscribers.
 constexpr double kVerifierLoad = 0.35;             // With the snapshots, relative to an observer.
 
+constexpr std::uint64_t kMaxSetupRate = 3'000'000;  // Initial holds per second.
+
 constexpr double kRingSeconds = 2;
 constexpr double kSavedRowsPerSecond = 3e6;
 constexpr std::uint64_t kMinRingBytes = 64 * kMebibyte;
@@ -48,6 +50,7 @@ constexpr double kSnapshotBytesPerSecond = 150e6;
 constexpr double kSnapshotBytesPerAccount = 16;
 constexpr double kSnapshotBytesPerHold = 32;
 constexpr double kSnapshotBytesPerCardRecord = 32;
+constexpr double kSnapshotBytesPerPackedHold = 16;
 constexpr double kSnapshotBytesPerWindowSlot = 16;
 constexpr double kPaddingBytesPerWrite = 3072;
 constexpr double kEmulatedWritesPerSecond = 30'000;
@@ -61,7 +64,7 @@ constexpr std::uint64_t kMaxSegmentBytes = 128 * kMebibyte;
 std::uint64_t count_state_rows(const Workload& workload) {
   const bool is_card = workload.commands == CommandSet::kCard;
   return workload.account_count +
-         (is_card ? estimate_card_record_count(workload, kIdRetentionS) : workload.initial_hold_count);
+         (is_card ? estimate_card_record_count(workload, kIdRetentionS, 0) : workload.initial_hold_count);
 }
 
 double compute_command_rate(const Phase& phase) { return phase.rate * (1 - phase.get_fraction(Operation::kRead)); }
@@ -111,6 +114,11 @@ std::uint64_t compute_table_size(double rate, Nanoseconds lifetime_ns) {
   return static_cast<std::uint64_t>(1.25 * rate * static_cast<double>(lifetime_ns) / kSecond) + kSpareHoldCount;
 }
 
+std::uint64_t estimate_card_hold_count(const Workload& workload) {
+  return workload.initial_hold_count +
+         compute_table_size(workload.get_peak_hold_rate(), workload.estimate_hold_backlog_ns() + kSecond);
+}
+
 double compute_peak_early_release_rate(const Workload& workload) {
   double rate = 0;
   for (const Phase& phase : workload.phases) {
@@ -149,19 +157,26 @@ std::vector<std::string> plan_cpus(const Workload& workload, const ClusterShape&
           fmt::format("background_cpus=[{}]", fmt::join(threads.background_cpus, ","))};
 }
 
-std::uint64_t estimate_card_record_count(const Workload& workload, std::uint64_t id_retention_s) {
+std::uint64_t estimate_card_record_count(const Workload& workload, std::uint64_t id_retention_s,
+                                         std::uint64_t max_packed_holds) {
   // Deadlines and the window are rounded up to seconds, and each initial hold has an outcome too.
   const double outcome_count =
       std::min(workload.get_peak_rate() * static_cast<double>(id_retention_s + 1), workload.count_requests());
-  return (2 * workload.initial_hold_count) + compute_table_size(outcome_count, kSecond) +
-         compute_table_size(workload.get_peak_hold_rate(), workload.estimate_hold_backlog_ns() + kSecond);
+  const std::uint64_t initial_outcome_count =
+      std::min(workload.initial_hold_count, kMaxSetupRate * (id_retention_s + 1));
+  // A partial capture moves a hold to a record, and so does a full partition.
+  const std::uint64_t hold_count = estimate_card_hold_count(workload);
+  const std::uint64_t packed_count = std::min(max_packed_holds * 3 / 4, workload.initial_hold_count * 7 / 8);
+  return initial_outcome_count + compute_table_size(outcome_count, kSecond) + hold_count - packed_count;
 }
 
 std::vector<std::string> size_cluster(const Workload& workload, const ClusterShape& shape, const HostBudget& budget) {
   const std::vector<std::uint32_t> windows = compute_window_sizes(workload, std::numeric_limits<std::uint64_t>::max());
   const std::uint64_t window_slot_count = std::accumulate(windows.begin(), windows.end(), kSpareWindowSlotCount);
   const bool is_card = workload.commands == CommandSet::kCard;
-  const std::uint64_t card_record_count = is_card ? estimate_card_record_count(workload, kIdRetentionS) : 1;
+  const std::uint64_t packed_count = is_card ? estimate_card_hold_count(workload) * 5 / 4 : 0;
+  const std::uint64_t card_record_count =
+      is_card ? estimate_card_record_count(workload, kIdRetentionS, packed_count) : 1;
   const std::uint64_t hold_count =
       is_card ? 1
               : workload.initial_hold_count +
@@ -173,6 +188,7 @@ std::vector<std::string> size_cluster(const Workload& workload, const ClusterSha
   const double snapshot_bytes = (static_cast<double>(workload.account_count) * kSnapshotBytesPerAccount) +
                                 (static_cast<double>(hold_count + remembered_count) * kSnapshotBytesPerHold) +
                                 (static_cast<double>(card_record_count) * kSnapshotBytesPerCardRecord) +
+                                (static_cast<double>(packed_count) * kSnapshotBytesPerPackedHold) +
                                 (static_cast<double>(window_slot_count) * kSnapshotBytesPerWindowSlot);
   const std::uint64_t log_bytes = compute_log_bytes(workload, shape, budget, snapshot_bytes);
   const std::uint64_t segment_bytes =
@@ -202,6 +218,7 @@ std::vector<std::string> size_cluster(const Workload& workload, const ClusterSha
   };
   if (is_card) {
     overrides.insert(overrides.end(), {fmt::format("ledger.max_card_records={}", card_record_count),
+                                       fmt::format("ledger.max_packed_holds={}", packed_count),
                                        fmt::format("ledger.id_retention_s={}", kIdRetentionS)});
   }
   if (shape.profile == Profile::kEmulated) {

@@ -33,6 +33,7 @@ std::vector<std::string> size_cluster(const Workload& workload, const ClusterSha
 std::vector<std::string> plan_cpus(const Workload& workload, const ClusterShape& shape, const HostCpus& host);
 
 // Returns the card records that a workload of card commands uses at most, with slack.
-std::uint64_t estimate_card_record_count(const Workload& workload, std::uint64_t id_retention_s);
+std::uint64_t estimate_card_record_count(const Workload& workload, std::uint64_t id_retention_s,
+                                         std::uint64_t max_packed_holds);
 
 }  // namespace flatlog::bench

@@ -7,7 +7,7 @@
 #include "cli/init_options.h"
 #include "config/config_file.h"
 #include "config/config_keys.h"
-#include "provision/peak_sizing.h"
+#include "flatlog/ledger.h"
 #include "session/before_image_log.h"
 #include "stream/local_state.h"
 
@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::uint64_t kMaxObserverCount = 10'000;
 constexpr std::uint64_t kExampleRate = 300'000;
+constexpr std::uint64_t kMaxHoldLifetimeH = 24 * 365;
 
 struct InitArguments {
   ClusterInitOptions options;
@@ -37,26 +38,60 @@ void warn_of_shared_locations(const Config& config, std::string_view kind,
   }
 }
 
-// Returns the memory of the state, its before-images and the ring, without the queues.
-std::uint64_t estimate_memory_bytes(const Config& config) {
+double convert_to_gibibytes(std::uint64_t size_bytes) { return static_cast<double>(size_bytes) / kGibibyte; }
+
+std::uint64_t measure_state_bytes(const Config& config) {
   const std::vector<StateMachineType> types = get_built_in_types();
   const StateMachineType* type = find_state_machine_type(config, types);
-  const std::uint64_t state_bytes = type != nullptr ? LocalState(config, *type).arena.get_used_bytes() : 0;
-  const BeforeImageLimits images = BeforeImageLimits::compute_limits(state_bytes);
-  return state_bytes + images.queue_bytes + images.heap_bytes + (config.ring_size_bytes * 5 / 4);
+  return type != nullptr ? LocalState(config, *type).arena.get_used_bytes() : 0;
 }
 
-void print_sizes(const Config& config, std::uint64_t peak_rate) {
-  const auto convert_to_gibibytes = [](std::uint64_t size_bytes) {
-    return static_cast<double>(size_bytes) / kGibibyte;
+void print_ledger_sizes(const Config& config, const ExpectedLoad& load) {
+  const auto get_option = [&](const char* key) {
+    const auto option = config.state_machine_options.find(key);
+    return option != config.state_machine_options.end() ? option->second : get_ledger_type().default_options.at(key);
   };
-  const std::uint64_t rate = peak_rate > 0 ? peak_rate : kExampleRate;
   fmt::print(
-      "Each node needs about {:.1f} GiB of memory, and {:.1f} GiB of disk plus two snapshots.\n"
+      "The ledger has room for {} accounts (max_accounts), {} packed card holds (max_packed_holds), and {} outcomes "
+      "and other card holds (max_card_records).\n",
+      get_option("max_accounts"), get_option("max_packed_holds"), get_option("max_card_records"));
+  if (load.average_rate == 0) {
+    fmt::print(
+        "That is for holds that stay open for 10 minutes. For days, add --average-rate and --hold-lifetime-h.\n");
+  }
+  Config card_config = config;
+  card_config.state_machine_options.erase("reserved_time_ordered_holds");
+  card_config.state_machine_options.erase("max_remembered_ids");
+  const std::uint64_t state_bytes = measure_state_bytes(config);
+  const std::uint64_t saved_bytes = state_bytes - std::min(state_bytes, measure_state_bytes(card_config));
+  if (saved_bytes < kGibibyte) return;
+  fmt::print(
+      "If no program sends version 2 commands, --set reserved_time_ordered_holds=0 --set max_remembered_ids=0 saves "
+      "{:.1f} GiB of the memory.\n",
+      convert_to_gibibytes(saved_bytes));
+}
+
+// The memory leaves out the queues. A snapshot of full tables takes at most about three quarters of their memory.
+void print_sizes(const Config& config, const ExpectedLoad& load) {
+  const std::uint64_t state_bytes = measure_state_bytes(config);
+  const BeforeImageLimits images = BeforeImageLimits::compute_limits(state_bytes);
+  const std::uint64_t log_bytes = config.segment_count * config.segment_size_bytes;
+  const std::uint64_t snapshot_bytes = state_bytes * 3 / 4;
+  const std::uint64_t rate = load.peak_rate > 0 ? load.peak_rate : kExampleRate;
+  fmt::print(
+      "Each node needs about {:.1f} GiB of memory and {:.1f} GiB of disk: {:.1f} for the log, and room for three "
+      "snapshots of up to {:.1f}.\n"
       "The log holds about {} s at {} commands/s, and an archiver that is down for longer loses entries.\n",
-      convert_to_gibibytes(estimate_memory_bytes(config)),
-      convert_to_gibibytes(config.segment_count * config.segment_size_bytes), estimate_retention_s(config, rate), rate);
-  if (peak_rate == 0) fmt::print("For production, run init with --peak-rate instead.\n");
+      convert_to_gibibytes(state_bytes + images.queue_bytes + images.heap_bytes + (config.ring_size_bytes * 5 / 4)),
+      convert_to_gibibytes(log_bytes + (3 * snapshot_bytes)), convert_to_gibibytes(log_bytes),
+      convert_to_gibibytes(snapshot_bytes), estimate_retention_s(config, rate), rate);
+  if (load.peak_rate == 0) {
+    fmt::print(
+        "For production, run init with --peak-rate instead: the default ledger has room for only about 3000 card "
+        "messages/s.\n");
+  } else if (config.state_machine == get_ledger_type().name) {
+    print_ledger_sizes(config, load);
+  }
 }
 
 void print_result(const std::filesystem::path& path, const InitArguments& arguments) {
@@ -76,8 +111,8 @@ void print_result(const std::filesystem::path& path, const InitArguments& argume
   fmt::print("Wrote {}: cluster {}, replicas: {}, observers: {}.\n", path.string(), config.cluster_id, replica_count,
              arguments.options.observer_count);
   if (config.tls.is_enabled) fmt::print("The certificates belong in {}.\n", config.tls.directory.string());
-  if (arguments.options.peak_rate > 0 || !arguments.options.hosts.empty())
-    print_sizes(config, arguments.options.peak_rate);
+  const ExpectedLoad load = complete_load(arguments.options.load);
+  if (load.peak_rate > 0 || !arguments.options.hosts.empty()) print_sizes(config, load);
   if (arguments.options.hosts.empty()) {
     fmt::print("Start it with: flatlog cluster --directory {}\n", arguments.options.directory.string());
   } else {
@@ -106,8 +141,15 @@ void add_init_options(CLI::App& command, ClusterInitOptions& options) {
   add_decimal_option(command, "--fan-out", options.observer_fan_out, "Observers that one node feeds", 1,
                      kMaxObserverCount)
       ->capture_default_str();
-  add_decimal_option(command, "--peak-rate", options.peak_rate, "Size the log and tables for these commands per second",
-                     1, kMaxPeakRate);
+  add_decimal_option(command, "--peak-rate", options.load.peak_rate,
+                     "Size the log and tables for these commands per second", 1, kMaxPeakRate);
+  CLI::Option* average_rate = add_decimal_option(
+      command, "--average-rate", options.load.average_rate,
+      "Size for the open holds of these commands per second, of which half are holds", 1, kMaxPeakRate);
+  add_decimal_option(command, "--hold-lifetime-h", options.load.hold_lifetime_h, "The mean time that a hold stays open",
+                     1, kMaxHoldLifetimeH)
+      ->capture_default_str()
+      ->needs(average_rate);
   add_set_option(command, options.overrides);
 }
 

@@ -58,7 +58,7 @@ const char* explain_card_decline(ledger::ResultCode code) {
     case kIdsFull:
     case kBatchesFull:
     case kHoldsFull:
-      return "raise max_card_records";
+      return "raise max_card_records, or for holds max_packed_holds";
     default:
       return "docs/guide/ledger.md explains each decline";
   }

@@ -37,13 +37,14 @@ struct RecoverArguments {
 };
 
 // Returns the settings of `config` as --set arguments, except those that describe its identity or its hosts.
-// A `peak_rate` other than 0 raises the tables, and leaves the size of the log to `init`.
-std::vector<std::string> get_inherited_settings(const Config& config, std::uint64_t peak_rate) {
+// A `load` with a rate raises the tables, and leaves the size of the log to `init`.
+std::vector<std::string> get_inherited_settings(const Config& config, const ExpectedLoad& load) {
   std::set<std::string_view> excluded_keys = {"cluster_id",      "tls",           "tls_directory", "leader_cpus",
                                               "background_cpus", "generator_cpus"};
   Config sized_config = config;
-  if (peak_rate > 0) {
-    size_tables(sized_config, peak_rate);
+  if (load.peak_rate > 0) {
+    size_tables(sized_config, load);
+    size_card_records(sized_config, load);
     excluded_keys.insert("segment_count");
   }
   std::vector<std::string> settings;
@@ -107,7 +108,7 @@ class NewClusterDirectory final : public ReplacementCluster {
     ClusterInitOptions options = arguments_.init_options;
     created_path_ = create_new_directory(options.directory);
     save_restore_intent(created_path_ / kConfigFileName);
-    std::vector<std::string> settings = get_inherited_settings(old_config_, options.peak_rate);
+    std::vector<std::string> settings = get_inherited_settings(old_config_, complete_load(options.load));
     std::ranges::copy(get_inherited_directories(arguments_.config_path, options), std::back_inserter(settings));
     options.overrides.insert(options.overrides.begin(), settings.begin(), settings.end());
     options.use_tls |= old_config_.tls.is_enabled;

@@ -14,6 +14,7 @@
 #include "cli/status_health.h"
 #include "cli/status_sites.h"
 #include "config/config_keys.h"
+#include "protocol/table_usage.h"
 
 namespace flatlog {
 namespace {
@@ -67,16 +68,10 @@ Json make_node_json(const NodeStatus& node, const StateMachineType& type) {
 }
 
 // Returns the usage of each table, by the key that sizes it.
-Json make_tables_json(const StateMachineType& type, const ReplicaStatus& status) {
+Json make_tables_json(const StateMachineType& type, const NodeStatus& node) {
   Json tables;
-  const auto add_table = [&](const std::string& name, std::uint64_t used, std::uint64_t capacity) {
-    if (!name.empty()) tables[name] = {{"used", used}, {"capacity", capacity}};
-  };
-  add_table("max_sessions", status.session_count, status.settings.max_sessions);
-  add_table("max_window_slots", status.window_slot_count, status.settings.max_window_slots);
-  for (std::size_t index = 0; index < type.capacity_names.size(); ++index) {
-    add_table(type.capacity_names[index], status.state_machine_occupancy[index],
-              status.settings.state_machine.capacities[index]);
+  for (const auto& [key, used, capacity] : list_tables(node.status, node.details.value_or(StatusDetails()), type)) {
+    tables[key] = {{"used", used}, {"capacity", capacity}};
   }
   return tables;
 }
@@ -122,7 +117,7 @@ Json make_report(const ClusterView& view, const ClusterHealth& health) {
       add_sites_json(report, leader.status, leader.details->placements);
       add_operator_records_json(report, leader.status, *leader.details);
     }
-    report["tables"] = make_tables_json(view.get_type(leader.id), leader.status);
+    report["tables"] = make_tables_json(view.get_type(leader.id), leader);
     if (leader_id == 0) report["blocked_leader_id"] = leader.id;
   }
   if (leader_id == 0) report["explanation"] = view.explain_missing_leader();

@@ -52,7 +52,7 @@ Nanoseconds CardLedger::get_query_deadline(Bytes query) const {
 
 CardLedger::NamedHold CardLedger::find_open_hold(const Request& query) const {
   NamedHold hold = find_card_hold(accounts_.find_account(query.account_id), query.hold_id);
-  if (is_overdue(hold)) hold = {.row = {.hold_id = query.hold_id, .account_slot = hold.row.account_slot}};
+  if (is_overdue(hold)) hold = hold.get_closed_hold();
   if (!hold.is_open()) find_version_2_hold(hold);
   return hold;
 }
@@ -79,7 +79,7 @@ HoldResult CardLedger::get_hold(const Request& query) const {
 OutcomeResult CardLedger::get_outcome(const Request& query) const {
   if (query.origin_time_s < window_start_s_) return {.code = kIdTooOld};
   const RowAddress address = table_.find_row(make_outcome_key(query.origin_time_s, query.id));
-  if (address == kNoRow) return {.code = kUnknownMessage};
+  if (address == kNoRow) return {.code = query.origin_time_s < unrecorded_end_s_ ? kIdsFull : kUnknownMessage};
   const auto outcome = table_.get_row<OutcomeRow>(address);
   return {.outcome_code = outcome.get_code(),
           .applied_amount = outcome.applied_amount,
@@ -99,7 +99,7 @@ BatchResult CardLedger::get_batch(const Request& query) const {
 }
 
 Nanoseconds CardLedger::get_next_deadline() const {
-  std::int64_t deadline_s = table_.get_earliest_deadline_s();
+  std::int64_t deadline_s = get_earliest_deadline_s();
   if (table_.get_outcome_count() != 0) {
     const std::int64_t window_end_s = table_.get_first_origin_time_s() + settings_.id_retention_s + 1;
     deadline_s = std::min(deadline_s, window_end_s + kIdleRemovalDelayS);
@@ -108,20 +108,39 @@ Nanoseconds CardLedger::get_next_deadline() const {
 }
 
 [[gnu::flatten]] void CardLedger::prefetch_commands(std::span<const Bytes> commands) const {
-  prefetcher_.prefetch_requests(commands, accounts_, table_, version_2_holds_);
+  prefetcher_.prefetch_requests(commands, accounts_, table_, packed_, version_2_holds_);
 }
 
 void CardLedger::expire_rows() {
-  for (std::size_t count = 0; count < kMaxTimersPerEntry && table_.get_earliest_deadline_s() <= get_now_s(); ++count) {
-    expire_row(table_.find_earliest_row(accounts_));
+  for (std::size_t count = 0; count < kMaxTimersPerEntry && get_earliest_deadline_s() <= get_now_s(); ++count) {
+    if (get_earliest_deadline_s() == table_.get_earliest_deadline_s()) {
+      expire_row(table_.find_earliest_row(accounts_));
+    } else {
+      expire_packed_row(packed_.find_earliest_row(accounts_));
+    }
   }
 }
 
 [[gnu::flatten]] void CardLedger::expire_row(RowAddress address) {
   const CardRow row = table_.get_row(address);
   table_.remove_timed_row(address);
-  if (!row.is_hold()) return;
-  const auto hold = convert_row<HoldRow>(row);
+  if (row.is_hold()) release_expired_hold(convert_row<HoldRow>(row));
+}
+
+[[gnu::flatten]] void CardLedger::expire_packed_row(PackedAddress address) {
+  if (packed_.get_key(address).get_kind() != PackedKey::kMarker) {
+    const HoldRow hold = packed_.get_hold(address);
+    packed_.remove_row(address);
+    release_expired_hold(hold);
+  } else if (const std::uint32_t origin_time_s = packed_.get_marker(address).origin_time_s;
+             origin_time_s < std::max(window_start_s_, get_now_s() - settings_.id_retention_s)) {
+    packed_.remove_row(address);
+  } else {
+    packed_.change_row(address, packed_.get_value(address), get_marker_deadline_s(origin_time_s), get_now_s());
+  }
+}
+
+void CardLedger::release_expired_hold(const HoldRow& hold) {
   accounts_.replace_held(hold.account_slot, hold.remaining, 0);
   if (expiry_observer_) expiry_observer_(make_expiry(make_hold_record(hold), accounts_.get_account(hold.account_slot)));
 }
@@ -145,13 +164,18 @@ HoldRecord CardLedger::make_hold_record(const HoldRow& hold) const {
 void CardLedger::save_snapshot(SnapshotView& view, SnapshotOutput& output, const CardTable::SavedLayout& layout,
                                HeldSum& held_sum) const {
   write_integer(output, static_cast<std::uint64_t>(view.read_value(window_start_s_)));
+  write_integer(output, static_cast<std::uint64_t>(view.read_value(unrecorded_end_s_)));
   table_.save_snapshot(view, output, layout, held_sum);
+  packed_.save_snapshot(view, output, held_sum);
 }
 
 void CardLedger::load_snapshot(SnapshotInput& input, HeldSum& held_sum) {
   window_start_s_ =
       static_cast<std::int64_t>(read_integer(input, "window_start_s", static_cast<std::uint64_t>(get_now_s())));
+  unrecorded_end_s_ = static_cast<std::int64_t>(
+      read_integer(input, "unrecorded_end_s", static_cast<std::uint64_t>(get_now_s() + kMaxClockLeadS + 1)));
   table_.load_snapshot(input, settings_.max_card_records, accounts_.get_account_count(), held_sum);
+  packed_.load_snapshot(input, get_now_s(), accounts_.get_account_count(), held_sum);
 }
 
 }  // namespace flatlog::ledger::card

@@ -8,6 +8,7 @@
 #include "ledger/card_prefetcher.h"
 #include "ledger/card_table.h"
 #include "ledger/hold_table.h"
+#include "ledger/packed_table.h"
 #include "ledger/settings.h"
 
 namespace flatlog::ledger {
@@ -16,21 +17,31 @@ using ExpiryObserver = std::function<void(const Expiry&)>;
 
 namespace card {
 
+// The records that only a new batch may take, and only if its first row closes a packed hold, whose row is too small.
+constexpr std::size_t count_batch_reserve(std::size_t max_card_records) {
+  return std::min<std::size_t>(max_card_records / 4, kMaxBatchReserveCount);
+}
+
 // The part of the ledger that version 3 adds. The commands are in card_rules.cc, and the queries, timers and snapshots
 // in card_ledger.cc. Stored logs are replayed through both, so any change of a result needs a new version.
 class CardLedger {
  public:
   // All references must outlive the instance. `now_ns` is the log time of the present entry.
-  CardLedger(std::size_t capacity, TableSet& tables, const Settings& settings, const Nanoseconds& now_ns,
+  CardLedger(const Settings& local_settings, TableSet& tables, const Settings& settings, const Nanoseconds& now_ns,
              AccountTable& accounts, HoldTable& version_2_holds, const ExpiryObserver& expiry_observer)
       : settings_(settings),
         now_ns_(now_ns),
         accounts_(accounts),
         version_2_holds_(version_2_holds),
         expiry_observer_(expiry_observer),
-        table_(capacity, tables) {
+        table_(local_settings.max_card_records, tables),
+        packed_(local_settings.max_packed_holds, tables) {
     tables.add_value(window_start_s_);
+    tables.add_value(unrecorded_end_s_);
   }
+
+  // Call after each change of the constructor's `settings`.
+  void apply_settings() { packed_.set_capacity(settings_.max_packed_holds); }
 
   // Both return 0 unless the bytes are a valid card command or card query, respectively.
   std::size_t apply_command(Index index, Bytes command, ResultBuffer buffer);
@@ -39,32 +50,38 @@ class CardLedger {
 
   void advance_time() {
     const std::int64_t now_s = get_now_s();
-    if (table_.get_earliest_deadline_s() <= now_s) expire_rows();
+    if (get_earliest_deadline_s() <= now_s) expire_rows();
     window_start_s_ = std::max(window_start_s_, now_s - settings_.id_retention_s);
     if (table_.get_first_origin_time_s() < window_start_s_) remove_outcomes();
   }
   [[nodiscard]] Nanoseconds get_next_deadline() const;
   void prefetch_commands(std::span<const Bytes> commands) const;
 
-  [[nodiscard]] CardTable::SavedLayout read_layout(SnapshotView& view) const { return table_.read_layout(view); }
+  [[nodiscard]] CardTable::SavedLayout read_layout(SnapshotView& view) const {
+    packed_.release_unused_rows(view);
+    return table_.read_layout(view);
+  }
   void save_snapshot(SnapshotView& view, SnapshotOutput& output, const CardTable::SavedLayout& layout,
                      HeldSum& held_sum) const;
   void load_snapshot(SnapshotInput& input, HeldSum& held_sum);
   void clear_state() {
-    window_start_s_ = 0;
+    window_start_s_ = unrecorded_end_s_ = 0;
     table_.clear_rows();
+    packed_.clear_rows();
   }
 
   // The records that are not free, or 0 in a cluster that sends no card commands.
   [[nodiscard]] std::size_t get_record_count() const {
     return table_.get_row_count() == 0 ? 0 : settings_.max_card_records - get_free_count();
   }
+  [[nodiscard]] std::size_t get_packed_count() const { return packed_.get_row_count(); }
   template <typename Visitor>
   void visit_holds(Visitor visitor) const {
     for (std::size_t position = 0; position < table_.get_timed_count(); ++position) {
       const CardRow row = table_.get_row(table_.get_timed_address(position));
       if (row.is_hold()) visitor(convert_row<HoldRow>(row));
     }
+    packed_.visit_holds(visitor);
   }
   [[nodiscard]] HoldRecord make_hold_record(const HoldRow& hold) const;
 
@@ -73,9 +90,16 @@ class CardLedger {
   struct NamedHold {
     HoldRow row{};
     RowAddress address = kNoRow;
+    PackedKey packed_key{};  // Of kind kNone unless the hold may be packed.
+    PackedAddress packed_address = kNoPackedRow;
     const OpenHold* version_2_hold = nullptr;
 
-    [[nodiscard]] bool is_card_hold() const { return address != kNoRow; }
+    [[nodiscard]] bool has_record() const { return address != kNoRow; }
+    [[nodiscard]] bool is_packed() const { return packed_address != kNoPackedRow; }
+    [[nodiscard]] bool is_card_hold() const { return has_record() || is_packed(); }
+    [[nodiscard]] NamedHold get_closed_hold() const {
+      return {.row = {.hold_id = row.hold_id, .account_slot = row.account_slot}, .packed_key = packed_key};
+    }
     [[nodiscard]] bool is_open() const { return is_card_hold() || version_2_hold != nullptr; }
   };
 
@@ -102,17 +126,24 @@ class CardLedger {
     HoldRow hold{};
   };
 
+  // How a message is applied although no record is free for its outcome or batch.
+  enum class Remedy : std::uint8_t { kNone, kRecord, kMarker, kUnrecorded };
+
   void apply_set_account(const Request& request, ResultBuffer buffer);
   void apply_message(const Request& request, Index index, ResultBuffer buffer);
   Decision apply_online_message(Message& message);
-  Decision apply_repeat(Message& message, RowAddress address);
+  Decision apply_outcome_repeat(Message& message, RowAddress address);
+  Decision apply_marker_repeat(Message& message, PackedAddress address);
+  Decision apply_repeat(Message& message, ResultCode& code, Amount applied_amount, Index original_index);
   ResultCode undo_message(Message& message, Amount applied_amount);
   Decision apply_batch_row(Message& message);
   Decision book_message(Message& message, bool needs_record);
+  [[nodiscard]] Remedy find_remedy(const Message& message, const Effect& effect) const;
   [[nodiscard]] Effect evaluate_message(const Message& message) const;
   [[nodiscard]] ResultCode check_parties(const Message& message) const;
   [[nodiscard]] HoldRow compute_hold(const Message& message, Amount applied_amount) const;
   [[nodiscard]] bool has_hold_record(const NamedHold& hold, std::size_t new_record_count) const;
+  [[nodiscard]] bool can_pack_hold(const NamedHold& hold, const HoldRow& row) const;
   void store_hold(NamedHold& hold, const HoldRow& row);
   void write_result(const Decision& decision, AccountSlot slot, Amount hold_remaining, ResultBuffer buffer) const;
 
@@ -127,17 +158,32 @@ class CardLedger {
 
   void expire_rows();
   void expire_row(RowAddress address);
+  void expire_packed_row(PackedAddress address);
+  void release_expired_hold(const HoldRow& hold);
   void remove_outcomes();
 
   [[nodiscard]] std::int64_t get_now_s() const { return now_ns_ / kSecond; }
+  // Returns CardTable::kNoDeadlineS if there is no hold, batch or marker.
+  [[nodiscard]] std::int64_t get_earliest_deadline_s() const {
+    const std::int64_t deadline_s = table_.get_earliest_deadline_s();
+    return packed_.get_row_count() == 0 ? deadline_s : std::min(deadline_s, packed_.get_earliest_deadline_s());
+  }
+  // The time at which the window passes `origin_time_s`, or an earlier one at which the marker is renewed.
+  [[nodiscard]] std::uint32_t get_marker_deadline_s(std::uint32_t origin_time_s) const {
+    return static_cast<std::uint32_t>(
+        std::min(origin_time_s + settings_.id_retention_s + 1, packed_.get_max_deadline_s(get_now_s())));
+  }
   [[nodiscard]] bool is_overdue(const NamedHold& hold) const {
     return hold.is_card_hold() && hold.row.deadline_s <= get_now_s();
   }
   [[nodiscard]] std::size_t get_unused_count() const { return settings_.max_card_records - table_.get_row_count(); }
   // One unused record is withheld for each open version 2 hold, so that a capture of it has a record for its outcome.
+  [[nodiscard]] std::size_t get_version_2_reserve_count() const {
+    return std::min(version_2_holds_.get_open_holds().size(), settings_.max_card_records / 2);
+  }
   [[nodiscard]] std::size_t get_free_count() const {
     const std::size_t withheld_count =
-        std::min(version_2_holds_.get_open_holds().size(), settings_.max_card_records / 2);
+        get_version_2_reserve_count() + (packed_.is_enabled() ? count_batch_reserve(settings_.max_card_records) : 0);
     return get_unused_count() - std::min(get_unused_count(), withheld_count);
   }
   [[nodiscard]] std::size_t get_reserve_count() const { return (settings_.max_card_records + 255) / 256; }
@@ -148,7 +194,9 @@ class CardLedger {
   HoldTable& version_2_holds_;
   const ExpiryObserver& expiry_observer_;
   CardTable table_;
-  std::int64_t window_start_s_ = 0;  // The lowest origin time that is accepted.
+  PackedTable packed_;
+  std::int64_t window_start_s_ = 0;    // The lowest origin time that is accepted.
+  std::int64_t unrecorded_end_s_ = 0;  // Above the origin time of every message that was applied without an outcome.
   mutable CardPrefetcher prefetcher_;
 };
 
@@ -159,10 +207,18 @@ constexpr std::uint32_t make_deadline_s(Nanoseconds time_ns, std::uint64_t durat
 }
 
 inline CardLedger::NamedHold CardLedger::find_card_hold(AccountSlot account_slot, Id hold_id) const {
-  const bool may_exist = account_slot != kNoAccount && hold_id != Id{};
-  const RowAddress address = may_exist ? table_.find_row(make_hold_key(account_slot, hold_id)) : kNoRow;
-  if (address == kNoRow) return {.row = {.hold_id = hold_id, .account_slot = account_slot}};
-  return {.row = table_.get_row<HoldRow>(address), .address = address};
+  NamedHold hold{.row = {.hold_id = hold_id, .account_slot = account_slot}};
+  if (account_slot == kNoAccount || hold_id == Id{}) return hold;
+  if (packed_.is_enabled()) hold.packed_key = PackedKey::create_hold_key(account_slot, hold_id);
+  if (hold.packed_key.get_kind() != PackedKey::kNone) hold.packed_address = packed_.find_row(hold.packed_key, hold_id);
+  if (hold.is_packed()) {
+    hold.row.remaining = packed_.get_value(hold.packed_address);
+    hold.row.deadline_s = packed_.get_deadline_s(hold.packed_address);
+  } else if (table_.get_timed_count() != 0) {
+    hold.address = table_.find_row(make_hold_key(account_slot, hold_id));
+    if (hold.has_record()) copy_row(hold.row, table_.get_row(hold.address));
+  }
+  return hold;
 }
 
 // Precondition: `hold` is not open.

@@ -15,6 +15,7 @@ Id derive_id(Bytes key) noexcept {
   SHA256_Init(&context);
   SHA256_Update(&context, key.data(), key.size());
   SHA256_Final(digest.data(), &context);
+  std::fill_n(digest.begin(), kDerivedIdZeroBits / 8, 0);
   return load_struct<Id>(std::as_bytes(std::span(digest)));
 }
 

@@ -23,6 +23,13 @@ std::uint64_t compute_fingerprint(const Request& request) {
   return compute_checksum(view_bytes(fields)) >> (64 - OutcomeRow::kFingerprintBits);
 }
 
+Marker make_marker(const PackedKey& hold_key, const Request& request) {
+  return {.id_hash = compute_checksum(view_bytes(request.id)) & make_bit_mask(Marker::kIdHashBits),
+          .origin_time_s = request.origin_time_s,
+          .partition = hold_key.partition,
+          .fingerprint = compute_fingerprint(request) & make_bit_mask(Marker::kFingerprintBits)};
+}
+
 bool is_request_for_funds(const Request& request) {
   return request.operation != Operation::kAdjust && !request.has_flag(kForce);
 }
@@ -76,8 +83,8 @@ void CardLedger::apply_message(const Request& request, Index index, ResultBuffer
                       request.operation == Operation::kPost ? accounts_.find_account(request.counterparty_id) : slot,
                   .hold = find_card_hold(slot, request.hold_id)};
   if (is_overdue(message.hold)) [[unlikely]] {
-    expire_row(message.hold.address);
-    message.hold = {.row = {.hold_id = request.hold_id, .account_slot = slot}};
+    message.hold.is_packed() ? expire_packed_row(message.hold.packed_address) : expire_row(message.hold.address);
+    message.hold = message.hold.get_closed_hold();
   }
   if (!message.hold.is_open() && !request.has_flag(kReverse)) find_version_2_hold(message.hold);
 
@@ -98,7 +105,11 @@ void CardLedger::apply_message(const Request& request, Index index, ResultBuffer
 CardLedger::Decision CardLedger::apply_online_message(Message& message) {
   const Request& request = message.request;
   const RowAddress address = table_.find_row(make_outcome_key(request.origin_time_s, request.id));
-  if (address != kNoRow) return apply_repeat(message, address);
+  if (address != kNoRow) return apply_outcome_repeat(message, address);
+  if (packed_.has_markers()) [[unlikely]] {
+    const PackedAddress marker_address = packed_.find_marker(make_marker(message.hold.packed_key, request));
+    if (marker_address != kNoPackedRow) return apply_marker_repeat(message, marker_address);
+  }
 
   const bool is_reversal = request.has_flag(kReverse);
   if (is_reversal ? get_free_count() == 0 : is_request_for_funds(request) && get_free_count() <= get_reserve_count()) {
@@ -114,20 +125,45 @@ CardLedger::Decision CardLedger::apply_online_message(Message& message) {
   return result;
 }
 
-// Applies a message whose id has the outcome at `address`.
-CardLedger::Decision CardLedger::apply_repeat(Message& message, RowAddress address) {
+CardLedger::Decision CardLedger::apply_outcome_repeat(Message& message, RowAddress address) {
   auto outcome = table_.get_row<OutcomeRow>(address);
   if (outcome.get_fingerprint() != compute_fingerprint(message.request)) return {.code = kIdConflict};
-  const ResultCode code = outcome.get_code();
-  Decision result{.flags = kIsRepeat, .applied_amount = outcome.applied_amount, .original_index = outcome.get_index()};
+  ResultCode code = outcome.get_code();
+  const Decision result = apply_repeat(message, code, outcome.applied_amount, outcome.get_index());
+  if (code != outcome.get_code()) {
+    outcome.set_code(code);
+    table_.replace_outcome(address, outcome);
+  }
+  return result;
+}
+
+CardLedger::Decision CardLedger::apply_marker_repeat(Message& message, PackedAddress address) {
+  const Request& request = message.request;
+  Marker marker = packed_.get_marker(address);
+  const Marker expected = make_marker(message.hold.packed_key, request);
+  // Only a forced post or an adjust leaves a marker. Such a post applies its whole amount.
+  if (marker.fingerprint != expected.fingerprint || marker.partition != expected.partition ||
+      request.operation == Operation::kHold) {
+    return {.code = kIdConflict};
+  }
+  ResultCode code = marker.is_reversed ? kReversed : kOk;
+  const Decision result = apply_repeat(message, code, request.operation == Operation::kPost ? request.amount : 0, 0);
+  marker.is_reversed = code == kReversed;
+  packed_.change_row(address, marker.encode_value(), packed_.get_deadline_s(address), get_now_s());
+  return result;
+}
+
+// Applies a message whose original has the given outcome. A reversal changes `code`.
+CardLedger::Decision CardLedger::apply_repeat(Message& message, ResultCode& code, Amount applied_amount,
+                                              Index original_index) {
+  Decision result{.flags = kIsRepeat, .applied_amount = applied_amount, .original_index = original_index};
   if (!message.request.has_flag(kReverse)) {
     result.code = code;
     if (code != kOk) result.applied_amount = 0;
   } else if (code != kReversed) {
-    const ResultCode undo_code = code == kOk ? undo_message(message, outcome.applied_amount) : kOk;
+    const ResultCode undo_code = code == kOk ? undo_message(message, applied_amount) : kOk;
     if (undo_code != kOk) return {.code = undo_code};
-    outcome.set_code(kReversed);
-    table_.replace_outcome(address, outcome);
+    code = kReversed;
     result.flags = 0;
   }
   return result;
@@ -142,7 +178,12 @@ ResultCode CardLedger::undo_message(Message& message, Amount applied_amount) {
     store_hold(message.hold, row);
     return kOk;
   }
-  if (applied_amount > accounts_.get_account(message.counterparty_slot).get_max_debit() ||
+  // Otherwise an authorizer could spend the amount from the counterparty, and then take it back too, without limit.
+  const Account& counterparty = accounts_.get_account(message.counterparty_slot);
+  if (!message.request.has_flag(kForce) && applied_amount > counterparty.get_funds()) {
+    return kInsufficientFunds;
+  }
+  if (applied_amount > counterparty.get_max_debit() ||
       applied_amount > accounts_.get_account(message.account_slot).get_max_credit()) {
     return kBalanceOverflow;
   }
@@ -179,29 +220,51 @@ CardLedger::Decision CardLedger::book_message(Message& message, bool needs_recor
   const bool lacks_record = needs_record && get_free_count() <= unusable_count;
   const std::size_t new_record_count = needs_record && !lacks_record ? 1 : 0;
   Effect effect = evaluate_message(message);
-  if (effect.hold.remaining != 0 && !has_hold_record(message.hold, new_record_count)) [[unlikely]] {
+  if (effect.hold.remaining != 0 && !can_pack_hold(message.hold, effect.hold) &&
+      !has_hold_record(message.hold, new_record_count)) [[unlikely]] {
     effect.hold.remaining = 0;
     if (request.operation != Operation::kPost) effect = {.code = kHoldsFull};
   }
   Decision result{.code = effect.code, .original_index = effect.code == kHoldsFull ? 0 : message.index};
+  Remedy remedy = Remedy::kRecord;
   if (lacks_record) [[unlikely]] {
-    // A message that lowers an open hold still applies. It takes the hold's record, or is safe to apply twice.
     if (request.operation == Operation::kPost) effect.hold.remaining = 0;
-    const bool frees_record = may_lower_hold && effect.hold.remaining == 0 && has_hold_record(message.hold, 0);
-    // With force, the repeat of an unrecorded adjust could raise the hold or open it again.
-    const bool is_reduction = request.operation == Operation::kAdjust && request.flags == 0;
-    if (effect.code != kOk || !(frees_record || is_reduction)) {
-      return {.code = request.has_flag(kBatch) ? kBatchesFull : kIdsFull};
-    }
-    if (!frees_record) result.original_index = 0;
+    remedy = find_remedy(message, effect);
+    if (remedy == Remedy::kNone) return {.code = request.has_flag(kBatch) ? kBatchesFull : kIdsFull};
   }
   if (effect.code != kOk) return result;
   store_hold(message.hold, effect.hold);
+  if (remedy != Remedy::kRecord) [[unlikely]] {
+    result.original_index = 0;
+    unrecorded_end_s_ = std::max(unrecorded_end_s_, std::int64_t{request.origin_time_s} + 1);
+    if (remedy == Remedy::kMarker) {
+      const Marker marker = make_marker(message.hold.packed_key, request);
+      packed_.add_row(marker.encode_key(), marker.encode_value(), get_marker_deadline_s(request.origin_time_s),
+                      get_now_s());
+    }
+  }
   if (request.operation == Operation::kPost) {
     accounts_.move_funds(message.account_slot, message.counterparty_slot, effect.applied_amount);
   }
   result.applied_amount = effect.applied_amount;
   return result;
+}
+
+// A message that lowers an open hold still applies. It takes the hold's row, or is safe to apply twice.
+CardLedger::Remedy CardLedger::find_remedy(const Message& message, const Effect& effect) const {
+  const Request& request = message.request;
+  if (effect.code != kOk) return Remedy::kNone;
+  if (request.operation != Operation::kHold && message.hold.is_open() && effect.hold.remaining == 0) {
+    if (!message.hold.is_packed()) {
+      if (has_hold_record(message.hold, 0)) return Remedy::kRecord;
+    } else if (!request.has_flag(kBatch)) {
+      return Remedy::kMarker;
+    } else if (get_unused_count() > get_version_2_reserve_count()) {
+      return Remedy::kRecord;
+    }
+  }
+  // With force, the repeat of an unrecorded adjust could raise the hold or open it again.
+  return request.operation == Operation::kAdjust && request.flags == 0 ? Remedy::kUnrecorded : Remedy::kNone;
 }
 
 CardLedger::Effect CardLedger::evaluate_message(const Message& message) const {
@@ -265,9 +328,17 @@ HoldRow CardLedger::compute_hold(const Message& message, Amount amount) const {
 // Whether `hold` has a record, or can get one after `new_record_count` others. A version 2 hold may take any unused
 // one.
 bool CardLedger::has_hold_record(const NamedHold& hold, std::size_t new_record_count) const {
-  if (hold.is_card_hold()) return true;
+  if (hold.has_record()) return true;
+  if (hold.is_packed()) return get_free_count() > new_record_count + get_reserve_count() / 2;
   if (hold.is_open()) return get_unused_count() > new_record_count;
   return get_free_count() > new_record_count + get_reserve_count();
+}
+
+// Whether `hold` is packed after it has changed to `row`. An open hold that is not packed never becomes so.
+bool CardLedger::can_pack_hold(const NamedHold& hold, const HoldRow& row) const {
+  return hold.packed_key.can_restore_id(row.hold_id, row.deadline_s) && row.captured == 0 &&
+         row.remaining >> kPackedAmountBits == 0 && row.deadline_s <= packed_.get_max_deadline_s(get_now_s()) &&
+         (hold.is_packed() || (!hold.is_open() && packed_.has_free_row(hold.packed_key.partition)));
 }
 
 // Afterwards only `hold.row.remaining` is valid.
@@ -278,10 +349,16 @@ void CardLedger::store_hold(NamedHold& hold, const HoldRow& row) {
     version_2_holds_.close_hold(version_2_holds_.get_slot(*hold.version_2_hold),
                                 {row.hold_id, account_id, hold.row.remaining, {IdState::kConverted, 0}});
   }
-  if (row.remaining != 0) {
+  if (row.remaining == 0) {
+    if (hold.is_packed()) packed_.remove_row(hold.packed_address);
+    if (hold.has_record()) table_.remove_timed_row(hold.address);
+  } else if (!can_pack_hold(hold, row)) {
+    if (hold.is_packed()) packed_.remove_row(hold.packed_address);
     table_.store_timed_row(hold.address, row);
-  } else if (hold.is_card_hold()) {
-    table_.remove_timed_row(hold.address);
+  } else if (hold.is_packed()) {
+    packed_.change_row(hold.packed_address, row.remaining, row.deadline_s, get_now_s());
+  } else {
+    packed_.add_row(hold.packed_key, row.remaining, row.deadline_s, get_now_s());
   }
   hold.row.remaining = row.remaining;
 }

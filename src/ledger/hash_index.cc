@@ -32,7 +32,7 @@ void partition_entries(const HashIndex::EntrySource& source, std::size_t begin, 
 
 bool HashIndex::has_space_before(std::uint64_t hash, std::size_t end_index) const {
   for (std::size_t index = get_home_index(hash); index < end_index; ++index) {
-    if (buckets_[index].match_tag(kEmptyTag) != 0) return true;
+    if (buckets_[index].match_tag(BucketType::kEmptyTag) != 0) return true;
   }
   return false;
 }

@@ -41,7 +41,8 @@ StateMachineSettings read_options(const StateMachineOptions& options) {
                                                : std::min<std::uint64_t>(max_holds + reserved_holds, 2'000'000)},
           .parameters = {get_option(options, "closed_hold_retention_ms", 1, kMaxDuration),
                          get_option(options, "default_hold_timeout_ms", 1, kMaxDuration),
-                         get_option(options, "id_retention_s", 1, kMaxDuration)}};
+                         get_option(options, "id_retention_s", 1, kMaxDuration), 0, 0,
+                         get_option(options, "max_packed_holds", 0, card::PackedTable::kMaxCapacity)}};
 }
 
 const Ledger& get_ledger(const StateMachine& machine) {
@@ -65,8 +66,7 @@ Ledger::Ledger(const StateMachineSettings& local_settings, ExpiryObserver expiry
       accounts_(Settings(local_settings).max_accounts, get_tables()),
       holds_(Settings(local_settings).hold_capacities, get_tables()),
       expiry_observer_(std::move(expiry_observer)),
-      cards_(Settings(local_settings).max_card_records, get_tables(), settings_, now_ns_, accounts_, holds_,
-             expiry_observer_) {
+      cards_(Settings(local_settings), get_tables(), settings_, now_ns_, accounts_, holds_, expiry_observer_) {
   get_tables().add_value(version_);
   get_tables().add_value(now_ns_);
   get_tables().add_value(last_hold_start_ns_);
@@ -77,6 +77,7 @@ void Ledger::apply_settings(const StateMachineSettings& settings) {
   CHECK_LE(settings_.max_accounts, Settings(local_settings_).max_accounts);
   CHECK_LE(settings_.max_card_records, Settings(local_settings_).max_card_records);
   holds_.set_limits(settings_.hold_capacities);
+  cards_.apply_settings();
 }
 
 void Ledger::apply_version(StateMachineVersion version) {
@@ -144,6 +145,7 @@ StateMachineType make_observed_type(std::function<void(const Expiry&)> observer)
                               {"reserved_time_ordered_holds", 0},
                               {"max_remembered_ids", 0},
                               {"max_card_records", 0},
+                              {"max_packed_holds", 0},
                               {"id_retention_s", kDefaultIdRetentionS},
                               {"closed_hold_retention_ms", 10 * 60 * 1000},
                               {"default_hold_timeout_ms", 7 * 24 * 60 * 60 * 1000}},
@@ -155,8 +157,10 @@ StateMachineType make_observed_type(std::function<void(const Expiry&)> observer)
               },
           .max_version = Ledger::kMaxVersion,
           .result_names = get_result_names(),
-          .parameter_names = {"closed_hold_retention_ms", "default_hold_timeout_ms", "id_retention_s"},
-          .get_required_role = card::get_required_role};
+          .parameter_names = {"closed_hold_retention_ms", "default_hold_timeout_ms", "id_retention_s", "", "",
+                              "max_packed_holds"},
+          .get_required_role = card::get_required_role,
+          .has_extra_capacity = true};
 }
 
 void visit_accounts(const StateMachine& machine, const std::function<void(const AccountRecord&)>& visitor) {

@@ -38,6 +38,7 @@ class Ledger final : public TableStateMachine {
   void apply_settings(const StateMachineSettings& settings) override;
   void apply_version(StateMachineVersion version) override;
   [[nodiscard]] std::array<std::uint64_t, 6> get_occupancy() const override;
+  [[nodiscard]] std::uint64_t get_extra_occupancy() const override { return cards_.get_packed_count(); }
 
   [[nodiscard]] const AccountTable& get_accounts() const { return accounts_; }
   [[nodiscard]] const card::CardLedger& get_cards() const { return cards_; }

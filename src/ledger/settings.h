@@ -14,6 +14,7 @@ struct Settings {
   std::uint64_t max_accounts = 0;
   HoldCapacities hold_capacities;
   std::uint64_t max_card_records = 0;
+  std::uint64_t max_packed_holds = 0;
   std::uint64_t closed_hold_retention_ms = 0;  // Only for version 1.
   std::uint64_t default_hold_timeout_ms = 0;
   std::int64_t id_retention_s = 0;
@@ -27,6 +28,7 @@ struct Settings {
                         .reserved_time_ordered_holds = settings.capacities[3],
                         .max_remembered_ids = settings.capacities[4]},
         max_card_records(settings.capacities[5]),
+        max_packed_holds(settings.get_extra_capacity()),
         closed_hold_retention_ms(settings.parameters[0]),
         default_hold_timeout_ms(settings.parameters[1]),
         id_retention_s(

@@ -113,7 +113,8 @@ struct Replica::Parts final : StatusSource {
     agents.tasks = {{"snapshotter", &snapshotter, true},
                     {"fetcher", &fetcher, false, [this] { return fetch_channel.entries.has_records(); }}};
     for (const auto& [name, task] : stream_server.get_tasks()) agents.tasks.push_back({name, task});
-    environment.published.local_limits = {serving_state.get_local_settings(), type.max_version, kFeatureLevel};
+    environment.published.local_limits = {serving_state.get_local_settings(), type.max_version, kFeatureLevel,
+                                          type.has_extra_capacity ? 1U : 0U};
     agents.tasks.push_back({"storage-monitor", &storage_monitor});
     if (serving_source) agents.tasks.push_back({"image-collector", serving_source.get()});
     if (ObserverMonitor::is_needed(view)) agents.tasks.push_back({"observer-poll", &observer_monitor, true});

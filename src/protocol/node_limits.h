@@ -9,6 +9,7 @@ struct NodeLimits {
   ClusterSettings settings;  // From its own file.
   std::uint32_t max_state_machine_version = 0;
   std::uint32_t feature_level = 0;
+  std::uint64_t has_extra_capacity = 0;  // As in StateMachineType.
 
   bool operator==(const NodeLimits&) const = default;
 };

@@ -95,6 +95,7 @@ struct StatusDetails {
   HandoverStatus handover;
   Index skipped_checkpoint_index = 0;        // Of the last checkpoint for which the node computes no state checksum.
   std::uint64_t aborted_snapshot_count = 0;  // Saves that began again because of too many before-images.
+  std::uint64_t extra_occupancy = 0;         // Of the state machine's extra capacity.
   DrainLeases drain_leases{};
   std::uint32_t revocation_count = 0;
   std::uint32_t max_revocation_count = 0;

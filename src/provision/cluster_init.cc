@@ -23,7 +23,6 @@
 #include "os/socket.h"
 #include "provision/config_writer.h"
 #include "provision/cpu_map.h"
-#include "provision/peak_sizing.h"
 #include "tls/certificates.h"
 
 namespace flatlog {
@@ -193,17 +192,23 @@ Config make_config(const ClusterInitOptions& options, const Overrides& overrides
   if (const toml::node* name = overrides.get("state_machine")) set_cluster_key(config, "state_machine", *name);
   const StateMachineType* type = find_state_machine_type(config, options.state_machine_types);
   if (type != nullptr) config.state_machine_options = type->default_options;
-  if (options.peak_rate > 0) size_tables(config, options.peak_rate);
-  // In argument order, because a key of the state machine has two spellings.
-  for (const std::string& argument : options.overrides) {
-    const std::string name = argument.substr(0, argument.find('='));
-    apply_override(config, type, name, overrides.at(name));
-  }
+  const auto apply_overrides = [&] {
+    // In argument order, because a key of the state machine has two spellings.
+    for (const std::string& argument : options.overrides) {
+      const std::string name = argument.substr(0, argument.find('='));
+      apply_override(config, type, name, overrides.at(name));
+    }
+  };
+  const ExpectedLoad load = complete_load(options.load);
+  if (load.peak_rate > 0) size_tables(config, load);
+  apply_overrides();
+  if (load.peak_rate > 0) size_card_records(config, load);
+  apply_overrides();
   // The state machine validates its options when it is created. The arena's memory stays untouched.
   Arena arena;
   if (type != nullptr) type->create(config.state_machine_options, arena);
-  if (options.peak_rate > 0 && !overrides.contains("segment_count")) {
-    size_log(config, options.peak_rate, arena.get_used_bytes());
+  if (load.peak_rate > 0 && !overrides.contains("segment_count")) {
+    size_log(config, load.peak_rate, arena.get_used_bytes());
   }
   return config;
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "provision/peak_sizing.h"
 #include "provision/port_range.h"
 
 namespace flatlog {
@@ -21,7 +22,7 @@ struct ClusterInitOptions {
   std::size_t observer_count = 0;      // Their ids follow the replicas'.
   std::size_t observer_fan_out = 4;    // Observers that one node feeds.
   bool use_tls = false;                // Implied by `hosts`, unless insecure=true is set.
-  std::uint64_t peak_rate = 0;  // Commands per second to size for; overrides take precedence. 0 keeps the defaults.
+  ExpectedLoad load;                   // What to size for. Overrides take precedence.
   // Supplies the keys and defaults of the selected state machine's table, if it is among these.
   std::vector<StateMachineType> state_machine_types;
   // Assigned as `hosts` are. The replicas of the first one are preferred as leaders.

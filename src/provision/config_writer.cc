@@ -9,7 +9,8 @@ namespace {
 
 // The equivalent of Key::is_new for the options of a built-in state machine.
 bool is_new_option(const StateMachineType& type, std::string_view name) {
-  return type.name == "ledger" && (name == "id_retention_s" || name == "max_card_records");
+  return type.name == "ledger" &&
+         (name == "id_retention_s" || name == "max_card_records" || name == "max_packed_holds");
 }
 
 std::string format_assignment(std::string_view name, const auto& value, bool is_comment) {

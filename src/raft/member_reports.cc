@@ -40,6 +40,8 @@ std::optional<ClusterSettings> MemberReports::find_new_settings(const ClusterSet
   const bool is_first = current.state_machine_id == 0;
   if (!is_first && !are_reports_simultaneous()) return std::nullopt;
   const ClusterSettings& local = context_.options.local_settings;
+  const bool has_extra_capacity = context_.options.has_extra_capacity;
+  const std::size_t parameter_count = local.state_machine.parameters.size() - (has_extra_capacity ? 1 : 0);
   ClusterSettings settings = local;
   for (const Peer* peer : context_.peers.get_others()) {
     const ClusterSettings& reported = get_report(*peer).settings;
@@ -48,13 +50,13 @@ std::optional<ClusterSettings> MemberReports::find_new_settings(const ClusterSet
       if (is_first && (reported.state_machine_id != 0 || !context_.is_answering(*peer))) continue;
       return std::nullopt;
     }
-    combine_capacities(settings, reported, std::ranges::min);
-    for (std::size_t index = 0; !is_first && index < local.state_machine.parameters.size(); ++index) {
+    combine_capacities(settings, reported, has_extra_capacity, std::ranges::min);
+    for (std::size_t index = 0; !is_first && index < parameter_count; ++index) {
       if (reported.state_machine.parameters[index] == local.state_machine.parameters[index]) continue;
       settings.state_machine.parameters[index] = current.state_machine.parameters[index];
     }
   }
-  combine_capacities(settings, current, std::ranges::max);
+  combine_capacities(settings, current, has_extra_capacity, std::ranges::max);
   settings.state_machine_id = select_state_machine_id(current.state_machine_id);
   if (settings == current) return std::nullopt;
   return settings;

@@ -29,6 +29,7 @@ struct RaftOptions {
   std::size_t max_append_bytes = 0;  // Entries per frame; at least kMaxEntryBytes.
   ReplicationMode replication_mode = ReplicationMode::kDirect;
   ClusterSettings local_settings;
+  bool has_extra_capacity = false;  // As in StateMachineType.
   std::uint64_t random_seed = 0;
   StateMachineVersion min_state_machine_version = 1;
   StateMachineVersion max_state_machine_version = 1;

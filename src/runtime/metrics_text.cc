@@ -6,6 +6,7 @@
 
 #include "base/metrics_writer.h"
 #include "client/status_values.h"
+#include "protocol/table_usage.h"
 
 namespace flatlog {
 namespace {
@@ -133,19 +134,11 @@ void add_storage_metrics(MetricsWriter& writer, const ReplicaMetrics& metrics) {
   }
 }
 
-void add_table_metrics(MetricsWriter& writer, const ReplicaStatus& status, const StateMachineType& type) {
-  const auto add_samples = [&](std::uint64_t sessions, std::uint64_t window_slots, const auto& state_machine_values) {
-    writer.add_sample(format_label("table", "max_sessions"), sessions);
-    writer.add_sample(format_label("table", "max_window_slots"), window_slots);
-    for (std::size_t index = 0; index < type.capacity_names.size(); ++index) {
-      const std::string& name = type.capacity_names[index];
-      if (!name.empty()) writer.add_sample(format_label("table", name), state_machine_values[index]);
-    }
-  };
+void add_table_metrics(MetricsWriter& writer, const std::vector<TableUsage>& tables) {
   writer.start_family("table_used", "gauge", "Used slots of a table, by the key that sizes it.");
-  add_samples(status.session_count, status.window_slot_count, status.state_machine_occupancy);
+  for (const TableUsage& table : tables) writer.add_sample(format_label("table", table.key), table.used);
   writer.start_family("table_capacity", "gauge", "The size of a table that is in effect for the cluster.");
-  add_samples(status.settings.max_sessions, status.settings.max_window_slots, status.settings.state_machine.capacities);
+  for (const TableUsage& table : tables) writer.add_sample(format_label("table", table.key), table.capacity);
 }
 
 void add_result_metrics(MetricsWriter& writer, const StatusDetails& details, const StateMachineType& type) {
@@ -267,7 +260,7 @@ std::string format_metrics(const ReplicaMetrics& metrics, const NodeConfig& node
   if (status.role == Role::kLeader) add_site_metrics(writer, status, metrics.details.placements);
   add_client_metrics(writer, metrics);
   add_storage_metrics(writer, metrics);
-  add_table_metrics(writer, status, type);
+  add_table_metrics(writer, list_tables(status, metrics.details, type));
   add_result_metrics(writer, metrics.details, type);
   add_version_metrics(writer, metrics.details);
   add_clock_metrics(writer, metrics.details);

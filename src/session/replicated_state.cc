@@ -260,6 +260,10 @@ std::size_t ReplicatedState::prefetch_entries(Bytes& entries) const {
     check_capacity(type_.capacity_names[index], settings.state_machine.capacities[index],
                    local_settings_.state_machine.capacities[index]);
   }
+  if (type_.has_extra_capacity) {
+    check_capacity(type_.parameter_names.back(), settings.state_machine.get_extra_capacity(),
+                   local_settings_.state_machine.get_extra_capacity());
+  }
   if (std::exchange(version_, *version) != *version) state_machine_->apply_version(*version);
   progress_.settings = settings;
   state_machine_->apply_settings(settings.state_machine);

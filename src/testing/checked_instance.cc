@@ -90,6 +90,7 @@ ByteVector CheckedInstance::apply_command(const CommandContext& context, Bytes c
       "apply_command", ByteVector(kMaxResultBytes, fill_byte_),
       [&](MutableBytes buffer) { return machine_->apply_command(context, command, buffer.first<kMaxResultBytes>()); });
   call_hot_method("get_occupancy", [&] { std::ignore = machine_->get_occupancy(); });
+  call_hot_method("get_extra_occupancy", [&] { std::ignore = machine_->get_extra_occupancy(); });
   return result;
 }
 

@@ -86,6 +86,7 @@ def record_run(options: RunOptions, directory: Path, seed: int) -> Path:
     if not options.previous_executable:  # 0.3.0 refuses these keys.
         settings = {"max_card_records": CARD_RECORD_COUNTS[seed % 3], "id_retention_s": 2} | settings
         settings.setdefault("replication_mode", "relayed" if seed % 4 in (1, 2) else "auto")
+        settings.setdefault("max_packed_holds", 0 if seed % 4 == 3 else 1000)
     first_executable = options.previous_executable or options.executable
     with PORT_SELECTION_LOCK:
         config_path = create_cluster(first_executable, directory, init_options, settings)

@@ -11,6 +11,7 @@ from ledger_model import (
     MAX_BALANCE, MAX_EXPIRIES_PER_ENTRY, Account, AccountStatus, Code, HoldRecord, HoldState, LedgerModel,
     encode_result,
 )
+from packed_model import MAX_PACKED_AMOUNT, PACKED_DEADLINE_RANGE_S, Partitions, find_partition, is_near_deadline
 
 CARD_REQUEST = struct.Struct("<BBHIQ16sQ16sQ")
 CARD_RESULT = struct.Struct("<BB6xQqQqQQ")
@@ -66,7 +67,8 @@ class Hold:
     remaining: int = 0
     captured: int = 0
     deadline_s: int = 0
-    position: int = -1  # In the list of holds and batches; -1 for a version 2 hold and for a new one.
+    position: int = -1  # In the list of holds and batches; -1 for a version 2 hold, a packed one and a new one.
+    address: int = -1  # Of a packed hold.
 
     def make_record(self) -> HoldRecord:
         return HoldRecord(*self.key, self.remaining, self.deadline_s * NS_PER_S, self.captured)
@@ -92,6 +94,14 @@ class Outcome:
     decision: Decision
 
 
+@dataclass(slots=True)
+class Marker:
+    key: tuple[int, int]  # origin_time_s and id.
+    outcome: Outcome
+    deadline_s: int
+    address: int
+
+
 class Evaluation(NamedTuple):
     """What a message would do. `hold` is a copy."""
 
@@ -99,6 +109,7 @@ class Evaluation(NamedTuple):
     applied_amount: int = 0
     hold: Hold | None = None
     is_recorded: bool = True
+    leaves_marker: bool = False
 
 
 def encode_card_request(request: CardRequest) -> bytes:
@@ -149,7 +160,12 @@ class CardModel(LedgerModel):
         self.timed_records: list[Hold | Batch] = []
         self.card_deadlines: list[tuple[int, int]] = []  # A heap of deadlines and positions, with outdated pairs.
         self.outcomes: OrderedDict[tuple[int, int], Outcome] = OrderedDict()
+        self.markers: dict[tuple[int, int], Marker] = {}
+        self.packed_rows: dict[int, Hold | Marker] = {}  # By address.
+        self.packed_deadlines: list[tuple[int, int]] = []  # As card_deadlines, with addresses.
+        self.partitions = Partitions()
         self.window_start_s = 0
+        self.max_unrecorded_origin_s = -1
         self.now_s = 0
 
     def advance_time(self, time_ns: int) -> None:
@@ -157,14 +173,13 @@ class CardModel(LedgerModel):
         self.now_s = time_ns // NS_PER_S
         if self.version < 3:
             return
-        deleted_count = 0
-        deadlines = self.card_deadlines
-        while deadlines and deadlines[0][0] <= self.now_s and deleted_count < MAX_EXPIRIES_PER_ENTRY:
-            deadline_s, position = heapq.heappop(deadlines)
-            if position < len(self.timed_records) and self.timed_records[position].deadline_s == deadline_s:
-                self._expire_record(self.timed_records[position])
-                deleted_count += 1
         self.window_start_s = max(self.window_start_s, self.now_s - self.settings.id_retention_s)
+        for _ in range(MAX_EXPIRIES_PER_ENTRY):
+            candidates = filter(None, (self._find_earliest_record(), self._find_earliest_packed_row()))
+            earliest = min(candidates, key=lambda each: each.deadline_s, default=None)
+            if earliest is None or earliest.deadline_s > self.now_s:
+                break
+            self._expire_record(earliest)
         for _ in range(MAX_DELETED_OUTCOMES_PER_ENTRY):
             if self.outcomes and next(iter(self.outcomes))[0] < self.window_start_s:
                 self.outcomes.popitem(last=False)
@@ -203,7 +218,11 @@ class CardModel(LedgerModel):
         return bytes([result]).ljust(size_bytes, b"\0") if isinstance(result, Code) else result
 
     def get_free_record_count(self) -> int:
-        return max(self._get_unused_record_count() - min(self.open_hold_count, self.settings.max_card_records // 2), 0)
+        batch_reserve = min(self.settings.max_card_records // 4, 65_536) if self.settings.max_packed_holds else 0
+        return max(self._get_batch_space_count() - batch_reserve, 0)
+
+    def _get_batch_space_count(self) -> int:
+        return self._get_unused_record_count() - min(self.open_hold_count, self.settings.max_card_records // 2)
 
     def _get_unused_record_count(self) -> int:
         return self.settings.max_card_records - len(self.timed_records) - len(self.outcomes)
@@ -225,7 +244,7 @@ class CardModel(LedgerModel):
             if query.origin_time_s < self.window_start_s:
                 return Code.ID_TOO_OLD
             if not (outcome := self.outcomes.get((query.origin_time_s, query.message_id))):
-                return Code.UNKNOWN_MESSAGE
+                return Code.IDS_FULL if query.origin_time_s <= self.max_unrecorded_origin_s else Code.UNKNOWN_MESSAGE
             return struct.pack("<xB6xQQ", *outcome.decision[:3])
         if not (batch := self.batches.get(query.message_id >> 32)):
             return Code.UNKNOWN_BATCH
@@ -256,7 +275,9 @@ class CardModel(LedgerModel):
         if message.origin_time_s > self.now_s + MAX_ORIGIN_LEAD_S:
             return Decision(Code.ID_TOO_NEW)
         key = (message.origin_time_s, message.message_id)
-        if outcome := self.outcomes.get(key):
+        partition = self._find_partition((message.account_id, message.hold_id))
+        marker = self.markers.get(key)
+        if outcome := self.outcomes.get(key, marker.outcome if marker else None):
             if outcome.fingerprint != get_fingerprint(message):
                 return Decision(Code.ID_CONFLICT)
             if message.flags & Flag.REVERSE:
@@ -275,7 +296,13 @@ class CardModel(LedgerModel):
         if evaluation.code in (Code.IDS_FULL, Code.HOLDS_FULL):
             return Decision(evaluation.code)
         self._commit_evaluation(message, evaluation)
+        if evaluation.leaves_marker and partition is not None:
+            kept_amount = evaluation.applied_amount if message.operation == CardOperation.POST else 0
+            outcome = Outcome(get_fingerprint(message), Decision(Code.OK, kept_amount))
+            marker = Marker(key, outcome, 0, self.partitions.take_address(partition))
+            self._schedule_marker(marker)
         if not evaluation.is_recorded:
+            self.max_unrecorded_origin_s = max(self.max_unrecorded_origin_s, message.origin_time_s)
             return Decision(Code.OK, evaluation.applied_amount)
         decision = Decision(evaluation.code, evaluation.applied_amount, log_index)
         self.outcomes[key] = Outcome(get_fingerprint(message), decision)
@@ -285,6 +312,8 @@ class CardModel(LedgerModel):
         code, amount, original_index, _ = outcome.decision
         if code == Code.OK and message.operation == CardOperation.POST:
             account, counterparty = self.accounts[message.account_id], self.accounts[message.argument]
+            if not message.flags & Flag.FORCE and amount > max(counterparty.get_available(), 0):
+                return Decision(Code.INSUFFICIENT_FUNDS)
             if not (is_in_range(account, amount) and is_in_range(counterparty, -amount)):
                 return Decision(Code.BALANCE_OVERFLOW)
             self._book_external_amount(account, amount)  # The two cancel out if the currencies are still equal.
@@ -325,20 +354,31 @@ class CardModel(LedgerModel):
         unusable_count = 0 if is_capture_or_adjust or message.flags & Flag.BATCH else self._get_reserve() // 2
         lacks_record = needs_record and self.get_free_record_count() <= unusable_count
         own_count = needs_record and not lacks_record
-        if open_hold:
+        is_packed = open_hold is not None and open_hold.address >= 0
+        if is_packed:
+            has_hold_record = self.get_free_record_count() - own_count > self._get_reserve() // 2
+        elif open_hold:
             has_hold_record = open_hold.position >= 0 or self._get_unused_record_count() - own_count > 0
         else:
             has_hold_record = self.get_free_record_count() - own_count > self._get_reserve()
-        if message.operation == CardOperation.POST and (lacks_record or not has_hold_record):
-            message = message._replace(flags=message.flags | Flag.FINAL)
+        is_post = message.operation == CardOperation.POST
         evaluation = self._evaluate_message(message, open_hold)
+        has_space = has_hold_record or (evaluation.hold is not None and self._can_pack_hold(evaluation.hold))
+        if is_post and (lacks_record or not has_space):
+            message = message._replace(flags=message.flags | Flag.FINAL)
+            evaluation = self._evaluate_message(message, open_hold)
         remaining = evaluation.hold.remaining if evaluation.hold else 0
-        if remaining and not has_hold_record:
+        if remaining and not has_space:
             evaluation = Evaluation(Code.HOLDS_FULL)
         if not lacks_record:
             return evaluation
         if evaluation.code == Code.OK and is_capture_or_adjust and has_hold_record and not remaining:
             return evaluation
+        if evaluation.code == Code.OK and is_capture_or_adjust and is_packed and not remaining:
+            if not message.flags & Flag.BATCH:
+                return evaluation._replace(is_recorded=False, leaves_marker=True)
+            if self._get_batch_space_count() > 0:
+                return evaluation
         is_reduction = message.operation == CardOperation.ADJUST and not message.flags & (Flag.FORCE | Flag.BATCH)
         if evaluation.code == Code.OK and is_reduction:
             return evaluation._replace(is_recorded=False)
@@ -383,9 +423,10 @@ class CardModel(LedgerModel):
     def _commit_evaluation(self, message: CardRequest, evaluation: Evaluation) -> None:
         if evaluation.hold is None:
             return
-        if evaluation.hold.position < 0 and self._find_hold(evaluation.hold.key):
-            self._close_hold(message.hold_id, HoldState.CONVERTED)
+        is_converted = evaluation.hold.key not in self.holds and self._find_hold(evaluation.hold.key)
         self._store_hold(evaluation.hold)
+        if is_converted:
+            self._close_hold(message.hold_id, HoldState.CONVERTED)
         if message.operation == CardOperation.POST:
             self.accounts[message.account_id].posted -= evaluation.applied_amount
             self.accounts[message.argument].posted += evaluation.applied_amount
@@ -398,14 +439,70 @@ class CardModel(LedgerModel):
             return None
         return Hold(key, record.amount, 0, min(-(-record.deadline_ns // NS_PER_S), MAX_U32))
 
+    def _find_partition(self, key: tuple[int, int]) -> int | None:
+        account = self.accounts.get(key[0])
+        return find_partition(account.rank, key[1]) if account and key[1] and self.settings.max_packed_holds else None
+
+    def _find_earliest_record(self) -> Hold | Batch | None:
+        while self.card_deadlines:
+            deadline_s, position = self.card_deadlines[0]
+            if position < len(self.timed_records) and self.timed_records[position].deadline_s == deadline_s:
+                return self.timed_records[position]
+            heapq.heappop(self.card_deadlines)
+        return None
+
+    def _find_earliest_packed_row(self) -> Hold | Marker | None:
+        while self.packed_deadlines:
+            deadline_s, address = self.packed_deadlines[0]
+            if (row := self.packed_rows.get(address)) and row.deadline_s == deadline_s:
+                return row
+            heapq.heappop(self.packed_deadlines)
+        return None
+
+    def _get_max_packed_deadline_s(self) -> int:
+        earliest = self._find_earliest_packed_row()
+        base_s = min(self.now_s, earliest.deadline_s) if earliest else self.now_s
+        return min(base_s + PACKED_DEADLINE_RANGE_S, MAX_U32) - 1
+
+    def _can_pack_hold(self, hold: Hold) -> bool:
+        partition = self._find_partition(hold.key)
+        if partition is None or hold.captured or hold.remaining > MAX_PACKED_AMOUNT:
+            return False
+        if hold.deadline_s > self._get_max_packed_deadline_s() or not is_near_deadline(hold.key[1], hold.deadline_s):
+            return False
+        if hold.key in self.holds or self._find_hold(hold.key):
+            return hold.address >= 0
+        return self.partitions.has_space(partition, self.settings.max_packed_holds)
+
     def _store_hold(self, hold: Hold) -> None:
+        partition = self._find_partition(hold.key) if hold.remaining and self._can_pack_hold(hold) else None
         previous = self.holds.pop(hold.key, None)
         self.accounts[hold.key[0]].held += hold.remaining - (previous.remaining if previous else 0)
+        if hold.address >= 0:
+            self._free_packed_row(hold)
         if hold.remaining:
             self.holds[hold.key] = hold
+        if partition is not None:
+            hold.address = self.partitions.take_address(partition)  # A packed hold gets its own address back.
+            self._schedule_packed_row(hold)
+        elif hold.remaining:
             self._schedule_record(hold)
-        elif previous:
+        elif previous and previous.position >= 0:
             self._unschedule_record(previous)
+
+    def _schedule_packed_row(self, row: Hold | Marker) -> None:
+        self.packed_rows[row.address] = row
+        heapq.heappush(self.packed_deadlines, (row.deadline_s, row.address))
+
+    def _schedule_marker(self, marker: Marker) -> None:
+        marker.deadline_s = min(marker.key[0] + self.settings.id_retention_s + 1, self._get_max_packed_deadline_s())
+        self.markers[marker.key] = marker
+        self._schedule_packed_row(marker)
+
+    def _free_packed_row(self, row: Hold | Marker) -> None:
+        del self.packed_rows[row.address]
+        self.partitions.free_address(row.address)
+        row.address = -1
 
     def _schedule_record(self, record: Hold | Batch) -> None:
         if record.position < 0:
@@ -420,8 +517,12 @@ class CardModel(LedgerModel):
             last_record.position = record.position
             self._schedule_record(last_record)
 
-    def _expire_record(self, record: Hold | Batch) -> None:
-        if isinstance(record, Batch):
+    def _expire_record(self, record: Hold | Batch | Marker) -> None:
+        if isinstance(record, Marker) and record.key[0] >= self.window_start_s:
+            self._schedule_marker(record)
+        elif isinstance(record, Marker):
+            self._free_packed_row(self.markers.pop(record.key))
+        elif isinstance(record, Batch):
             self._unschedule_record(self.batches.pop(record.key))
         else:
             self._store_hold(replace(record, remaining=0))

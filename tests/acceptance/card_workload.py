@@ -80,6 +80,12 @@ class CardWorkload:
             return self.random.choice((MAX_BALANCE - self.random.randrange(3), 2**62, 2**62 - 1, 1))
         return self.random.choice((0, 100, self.random.randrange(1000), self.random.randrange(20_000)))
 
+    def _create_hold_id(self) -> int:
+        """Returns an arbitrary id, or one of the three kinds that can be packed."""
+        bits = self.random.getrandbits(128)
+        time_ordered_id = int(self.get_time_s() * 10**9) << 64 | 0xF1A71D << 40 | bits % 2**40
+        return self.random.choice((bits, bits >> 40, bits >> 40 << 40, time_ordered_id))
+
     def _choose_party_id(self) -> int:
         return self.random.choice(LARGE_ACCOUNT_IDS) if self.random.random() < 0.08 else choose_account_id(self.random)
 
@@ -99,7 +105,7 @@ class CardWorkload:
         account_id, hold_id = self.random.choice(self.hold_keys)
         if self.random.random() < (0.7 if operation == CardOperation.HOLD else 0.1):
             # Some hold ids are in use on several accounts.
-            account_id, hold_id = self._choose_party_id(), self.random.choice((hold_id, self.random.getrandbits(128)))
+            account_id, hold_id = self._choose_party_id(), self.random.choice((hold_id, self._create_hold_id()))
             self.hold_keys.append((account_id, hold_id))
         argument = self.random.choices((0, 1, 2, MAX_U32), weights=(1, 60, 39, 0.1))[0]
         if operation == CardOperation.POST:

@@ -15,7 +15,7 @@ import xxhash
 
 REQUEST = struct.Struct("<BB2xIQ16sQ")
 RESULT = struct.Struct("<BQQ")
-SETTINGS = struct.Struct("<Q16xQ24x2Q8x2Q")  # state_machine_id and the fields of Settings.
+SETTINGS = struct.Struct("<Q16xQ24x2Q8x2Q16xQ")  # state_machine_id and the fields of Settings.
 VERSION_1_ID = xxhash.xxh3_64_intdigest(b"ledger") | 1
 TIME_ORDERED_MARKER = 0xF1A71D
 MAX_BALANCE = 2**63 - 1
@@ -47,6 +47,7 @@ class Settings(NamedTuple):
     max_card_records: int = 0
     default_hold_timeout_ms: int = 0
     id_retention_s: int = 600
+    max_packed_holds: int = 0
 
 
 class HoldRecord(NamedTuple):
@@ -67,6 +68,7 @@ class Account:
     currency: int = 0
     status: int = AccountStatus.ACTIVE
     version: int = 0
+    rank: int = 0  # In creation order.
 
     def get_available(self) -> int:
         return self.posted + self.credit_limit - self.held
@@ -123,8 +125,8 @@ class LedgerModel:
         self.open_hold_count = 0
 
     def apply_settings(self, payload: bytes) -> None:
-        state_machine_id, *values, id_retention_s = SETTINGS.unpack_from(payload)
-        self.settings = Settings._make((*values, id_retention_s or Settings().id_retention_s))
+        state_machine_id, *values, id_retention_s, max_packed_holds = SETTINGS.unpack_from(payload)
+        self.settings = Settings._make((*values, id_retention_s or Settings().id_retention_s, max_packed_holds))
         self.version = 1 + (state_machine_id - VERSION_1_ID) // 2
 
     def advance_time(self, time_ns: int) -> None:
@@ -223,6 +225,8 @@ class LedgerModel:
     def _insert_account(self, account_id: int, account: Account) -> bool:
         if account_id not in self.accounts and len(self.accounts) >= self.settings.max_accounts:
             return False
+        if account_id not in self.accounts:
+            account.rank = len(self.accounts)
         self.accounts[account_id] = account
         return True
 

@@ -2,7 +2,8 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
-#include <cmath>
+#include <algorithm>
+#include <chrono>
 #include <ctime>
 #include <sstream>
 #include <vector>
@@ -10,7 +11,7 @@
 #include "base/arena.h"
 #include "base/bytes.h"
 #include "base/random.h"
-#include "flatlog/ledger_card.h"
+#include "hold_population.h"
 
 namespace flatlog::ledger {
 namespace {
@@ -19,10 +20,11 @@ using Command = card::EncodedRequest;  // A command of version 2 takes the first
 
 constexpr Nanoseconds kStartTimeNs = 1'800'000'000 * kSecond;
 constexpr Nanoseconds kCommandIntervalNs = kSecond / 300'000;
-constexpr std::size_t kAcquirerCount = 100;
 
 struct Options {
   bool uses_version_2 = false;
+  IdKind id_kind = IdKind::kDerived;
+  bool skips_snapshot = false;
   std::uint64_t account_count = 1'000'000;
   std::uint64_t hold_count = 1'000'000;
   std::uint64_t retention_s = 5;
@@ -55,9 +57,15 @@ class MemorySnapshot final : public SnapshotOutput, public SnapshotInput {
 
 class Benchmark {
  public:
-  explicit Benchmark(const Options& options) : options_(options) {
+  explicit Benchmark(const Options& options)
+      : options_(options),
+        holds_(options.hold_count, options.account_count,
+               options.uses_version_2 ? IdKind::kTimeOrdered : options.id_kind, kStartTimeNs) {
     const std::uint64_t id_count = (options.retention_s + 1) * 300'000;
-    const std::uint64_t record_count = (options.hold_count + id_count) * 100 / options.fill_percent;
+    const bool is_packed = !options.uses_version_2 && options.id_kind != IdKind::kArbitrary;
+    // The holds of full partitions take records.
+    const std::uint64_t record_count =
+        (options.hold_count / (is_packed ? 10 : 1) + id_count) * 100 / options.fill_percent;
     arena_.request_huge_pages();
     machine_ =
         get_ledger_type().create({{"max_accounts", options.account_count + kAcquirerCount},
@@ -66,6 +74,7 @@ class Benchmark {
                                   {"reserved_time_ordered_holds", options.uses_version_2 ? options.hold_count + 1 : 1},
                                   {"max_remembered_ids", options.uses_version_2 ? id_count / 2 : 1},
                                   {"max_card_records", options.uses_version_2 ? 1 : record_count},
+                                  {"max_packed_holds", is_packed ? options.hold_count * 100 / options.fill_percent : 0},
                                   {"id_retention_s", options.retention_s}},
                                  arena_);
     arena_.commit_memory();
@@ -76,65 +85,59 @@ class Benchmark {
   void run_phases() {
     time_commands(options_.account_count + kAcquirerCount,
                   [&](AccountId id) { return pad_request(make_deposit({}, id, kMaxBalance / 2)); });
-    holds_.resize(options_.hold_count);
-    time_commands(holds_.size(), [&](std::size_t position) { return open_hold(holds_[position]); });
-    // Each pair of commands captures a random hold and opens one in its place.
-    std::size_t position = 0;
+    time_commands(options_.hold_count, [&](std::size_t number) { return open_hold(number); });
+    // Each pair of commands captures a random hold and opens its successor.
+    std::size_t number = 0;
     const auto make_command = [&](std::size_t count) {
-      if (count % 2 == 0) position = random_() % holds_.size();
-      return count % 2 == 0 ? capture_hold(holds_[position]) : open_hold(holds_[position]);
+      if (count % 2 == 0) return capture_hold(number = random_() % options_.hold_count);
+      holds_.replace_hold(number);
+      return open_hold(number);
     };
     time_commands(2 * options_.retention_s * 300'000, make_command);
     const double command_ns = time_commands(options_.command_count / 2 * 2, make_command);
-
-    MemorySnapshot snapshot;
-    const double save_ns = measure_ns([&] { machine_->save_snapshot(snapshot); });
-    const double load_ns = measure_ns([&] { machine_->load_snapshot(snapshot); });
+    group_durations_ns_.reserve(options_.command_count / options_.group_size + 1);
+    time_commands(options_.command_count / 2 * 2, make_command);
+    std::ranges::sort(group_durations_ns_);
+    const auto get_quantile_ns = [&](double quantile) {
+      return group_durations_ns_[static_cast<std::size_t>(quantile * static_cast<double>(group_durations_ns_.size()))];
+    };
+    fmt::print("command_ns={:.0f} group_p50_ns={} group_p99_ns={} group_p99.99_ns={} memory_mb={} packed_count={} ",
+               command_ns, get_quantile_ns(0.5), get_quantile_ns(0.99), get_quantile_ns(0.9999),
+               arena_.get_used_bytes() / 1'000'000, machine_->get_extra_occupancy());
+    if (!options_.skips_snapshot) time_snapshot();
+    const std::uint64_t entry_count = std::min<std::uint64_t>(options_.hold_count / 4, 2'500'000);
     const double expiry_ns = measure_ns([&] {
-      while (machine_->get_next_deadline() != kNoDeadline) machine_->advance_time(2 * kStartTimeNs);
+      for (std::uint64_t count = 0; count < entry_count; ++count) machine_->advance_time(2 * kStartTimeNs);
     });
-    fmt::print("command_ns={:.0f} expiry_ns={:.0f} memory_mb={} snapshot_mb={:.0f} save_s={:.2f} load_s={:.2f}\n",
-               command_ns, expiry_ns / static_cast<double>(holds_.size()), arena_.get_used_bytes() / 1'000'000,
-               snapshot.get_size_bytes() / 1e6, save_ns / 1e9, load_ns / 1e9);
+    fmt::print("expiry_ns={:.0f}\n", expiry_ns / static_cast<double>(4 * entry_count));
   }
 
  private:
-  struct Hold {
-    HoldId id;
-    AccountId account_id = 0;
-  };
+  void time_snapshot() {
+    MemorySnapshot snapshot;
+    const double save_ns = measure_ns([&] { machine_->save_snapshot(snapshot); });
+    const double load_ns = measure_ns([&] { machine_->load_snapshot(snapshot); });
+    fmt::print("snapshot_mb={:.0f} save_s={:.2f} load_s={:.2f} ", snapshot.get_size_bytes() / 1e6, save_ns / 1e9,
+               load_ns / 1e9);
+  }
 
   static Command pad_request(const Request& request) { return load_extended_struct<Command>(get_bytes(request)); }
 
-  // The rank of an account is log-uniform, which is a Zipf distribution with exponent 1.
-  AccountId draw_account() {
-    const double exponent = std::generate_canonical<double, 53>(random_);
-    const auto rank = static_cast<AccountId>(std::pow(static_cast<double>(options_.account_count), exponent));
-    return kAcquirerCount + rank * 2'654'435'761 % options_.account_count;
+  Command open_hold(std::uint64_t number) {
+    const card::Request hold = holds_.make_hold(number);
+    if (!options_.uses_version_2) return encode_message(hold);
+    return pad_request(make_hold(hold.hold_id, hold.account_id, hold.amount, hold.timeout_s * 1000));
   }
 
-  Command open_hold(Hold& hold) {
-    hold = {.id = {random_(), random_()}, .account_id = draw_account()};
-    const auto timeout_s = draw_uniform<std::uint32_t>(random_, 86'400, 7 * 86'400);
-    if (!options_.uses_version_2)
-      return make_message({.operation = card::Operation::kHold, .timeout_s = timeout_s}, hold);
-    hold.id = make_time_ordered_id(++last_id_time_ns_, random_() % 2000);
-    return pad_request(make_hold(hold.id, hold.account_id, 2500, timeout_s * 1000));
+  Command capture_hold(std::uint64_t number) {
+    const card::Request capture = holds_.make_capture(number);
+    if (!options_.uses_version_2) return encode_message(capture);
+    return pad_request(make_settle(capture.hold_id, capture.account_id, capture.amount));
   }
 
-  Command capture_hold(const Hold& hold) {
-    if (options_.uses_version_2) return pad_request(make_settle(hold.id, hold.account_id, 2500));
-    return make_message(
-        {.operation = card::Operation::kPost, .flags = card::kForce, .counterparty_id = random_() % kAcquirerCount},
-        hold);
-  }
-
-  Command make_message(card::Request request, const Hold& hold) {
+  Command encode_message(card::Request request) {
     request.id = {random_(), random_()};
     request.origin_time_s = static_cast<std::uint32_t>(context_.timestamp_ns / kSecond);
-    request.account_id = hold.account_id;
-    request.hold_id = hold.id;
-    request.amount = 2500;
     return card::encode_request(request);
   }
 
@@ -158,6 +161,8 @@ class Benchmark {
     std::array<std::byte, kMaxResultBytes> result{};
     while (!commands.empty()) {
       const std::span<const Bytes> group = commands.first(std::min(options_.group_size, commands.size()));
+      const bool is_timed = group_durations_ns_.size() < group_durations_ns_.capacity();
+      const auto start = is_timed ? std::chrono::steady_clock::now() : std::chrono::steady_clock::time_point();
       machine_->prefetch_commands(group);
       for (const Bytes command : group) {
         ++context_.index;
@@ -166,17 +171,18 @@ class Benchmark {
         machine_->apply_command(context_, command, result);
         CHECK(static_cast<ResultCode>(result[0]) == ResultCode::kOk);
       }
+      if (is_timed) group_durations_ns_.push_back((std::chrono::steady_clock::now() - start).count());
       commands = commands.subspan(group.size());
     }
   }
 
   Options options_;
+  HoldPopulation holds_;
   Arena arena_;
   std::unique_ptr<StateMachine> machine_;
   CommandContext context_{.timestamp_ns = kStartTimeNs};
-  Nanoseconds last_id_time_ns_ = kStartTimeNs;
   Random random_{1};
-  std::vector<Hold> holds_;
+  std::vector<Nanoseconds> group_durations_ns_;  // Filled up to its capacity.
 };
 
 }  // namespace
@@ -186,6 +192,8 @@ int main(int argument_count, char** arguments) {
   flatlog::ledger::Options options;
   CLI::App app("Time the ledger's state machine at 300,000 commands per second of log time");
   app.add_flag("--version-2", options.uses_version_2, "Send hold and settle of version 2, instead of card commands");
+  flatlog::ledger::add_id_kind_option(app, options.id_kind);
+  app.add_flag("--no-snapshot", options.skips_snapshot, "Skip the save and the load, which keep a snapshot in memory");
   app.add_option("--accounts", options.account_count)->check(CLI::PositiveNumber);
   app.add_option("--holds", options.hold_count, "Open holds")->check(CLI::PositiveNumber);
   app.add_option("--retention-s", options.retention_s, "For how long ids are remembered")->check(CLI::PositiveNumber);

@@ -22,6 +22,7 @@ struct PaymentBuild {
   std::uint64_t executable_id = 0;   // With equal ids, a difference stands for one that no executable shows.
   std::uint64_t query_error = 0;     // Added to the total that a query returns.
   Nanoseconds apply_delay_ns = 0;    // Real time that each command or query takes.
+  bool has_extra_capacity = false;
 };
 
 struct PaymentResult {
@@ -96,7 +97,8 @@ inline StateMachineType make_payment_type(const PaymentBuild& build) {
           .create = [&build](const auto& /*options*/,
                              auto& /*memory*/) { return std::make_unique<PaymentStateMachine>(build); },
           .min_version = build.min_version,
-          .max_version = build.max_version};
+          .max_version = build.max_version,
+          .has_extra_capacity = build.has_extra_capacity};
 }
 
 }  // namespace flatlog

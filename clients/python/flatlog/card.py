@@ -171,7 +171,8 @@ _VALID_FLAGS = {
 
 def derive_id(key: bytes | str) -> int:
     """Returns the id for the network's key of a message or a transaction. A `str` is encoded as UTF-8."""
-    return int.from_bytes(hashlib.sha256(key.encode() if isinstance(key, str) else key).digest()[:16], "little")
+    digest = hashlib.sha256(key.encode() if isinstance(key, str) else key).digest()
+    return int.from_bytes(digest[5:16], "little") << 40
 
 
 def make_row_id(batch_id: int, row_number: int) -> int:

@@ -68,7 +68,7 @@ def test_copies_of_a_file_are_booked_once(open_ledger):
     text = format_csv(ROWS)
     report = json.loads(load_bytes(cluster.config_path, text.encode()).stdout)
     assert report == {
-        "batch_id": "21793447038931999761226549255368343552",  # With another id, an upgrade would book the file again.
+        "batch_id": "201594556889174498871999920382750490624",  # With another id, an upgrade would book it again.
         "row_count": 10, "currencies": [{"currency": 840, "row_count": 10, "amount": 386}],
         "earlier_row_count": 0, "applied_count": 10, "applied_sum": 386, "declined_count": 0, "declined_sum": 0,
         "declines": []}

@@ -23,7 +23,7 @@ changes by over 0.5 s.
 | A new source every few minutes, or after a pause | While log time lags, no source can be replaced. 2,000 gateways would fill the table within hours, and get `id_too_new`. |
 
 **What cannot be fixed.** A process that was paused, and a copy of it whose clocks both advanced, or both did not, have the
-same memory and read the same clocks. docs/ledger.md states the limit.
+same memory and read the same clocks. docs/guide/ledger.md states the limit.
 
 **Cost.** One more clock read for each id, and in Python a `getpid` too.
 

@@ -11,7 +11,7 @@ namespace {
 constexpr Nanoseconds kPollLifetimeNs = 500 * kMillisecond;
 
 NodeLimits intersect_limits(NodeLimits limits, const NodeLimits& other) {
-  combine_capacities(limits.settings, other.settings, std::ranges::min);
+  combine_capacities(limits.settings, other.settings, limits.has_extra_capacity != 0, std::ranges::min);
   limits.max_state_machine_version = std::min(limits.max_state_machine_version, other.max_state_machine_version);
   limits.feature_level = std::min(limits.feature_level, other.feature_level);
   return limits;
@@ -71,8 +71,8 @@ NodeLimits ObserverMonitor::fetch_limits(const NodeConfig& observer) const {
 }
 
 ClusterSettings limit_settings(ClusterSettings proposed, const ClusterSettings& current, const NodeLimits& limits) {
-  combine_capacities(proposed, limits.settings, std::ranges::min);
-  combine_capacities(proposed, current, std::ranges::max);
+  combine_capacities(proposed, limits.settings, limits.has_extra_capacity != 0, std::ranges::min);
+  combine_capacities(proposed, current, limits.has_extra_capacity != 0, std::ranges::max);
   if (decode_version(limits.settings.state_machine_id, proposed.state_machine_id) > limits.max_state_machine_version) {
     proposed.state_machine_id = current.state_machine_id;
   }

@@ -38,6 +38,7 @@ RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_
               std::clamp(config.queue_size_bytes / 8, kMaxEntryBytes, kMaxPeerFrameBytes - sizeof(AppendRequest)),
           .replication_mode = config.get_replication_mode(),
           .local_settings = parts.state.get_local_settings(),
+          .has_extra_capacity = parts.state.get_type().has_extra_capacity,
           .random_seed = random_seed,
           .min_state_machine_version = parts.state.get_type().min_version,
           .max_state_machine_version = parts.state.get_type().max_version,

@@ -137,6 +137,18 @@ TEST_F(VersionScenario, ParameterTakesEffectWhileAnotherOneDiffers) {
   EXPECT_THAT(get_settings(1).parameters, testing::ElementsAre(7, 0, 0, 0, 0, 0));
 }
 
+TEST_F(VersionScenario, ExtraCapacityIsTheLowestOfMembersAndObservers) {
+  const auto make_build = [](std::uint64_t capacity) {
+    return PaymentBuild{.settings = {.parameters = {0, 0, 0, 0, 0, capacity}}, .has_extra_capacity = true};
+  };
+  start_cluster(make_build(2), {.replica_count = 3, .observer_count = 1});
+  pay_amount(1);
+  for (const ReplicaId id : {1, 2, 3}) restart_node(id, make_build(10 + id));
+  EXPECT_EQ(get_settings(1).get_extra_capacity(), 2);
+  restart_node(4, make_build(20));
+  EXPECT_EQ(get_settings(4).get_extra_capacity(), 11);
+}
+
 TEST_F(VersionScenario, RunningObserverHoldsTheVersionAndCapacitiesBack) {
   constexpr PaymentBuild kUpgrade{.max_version = 2, .settings = {.capacities = {5}, .parameters = {7}}};
   start_cluster(kVersion1, {.replica_count = 3, .observer_count = 1});

@@ -15,14 +15,19 @@ using testing::IsEmpty;
 constexpr RunIdentity kIdentity{.run_id = 7, .start_time_ns = 100 * kSecond};
 constexpr std::uint64_t kRetentionS = 2;
 
+constexpr std::uint64_t kMaxPackedHolds = 1;  // One row per partition, so that some are full.
+
 // Runs the requests of card-day.toml on the real ledger. Some are delayed, so they are overtaken or become too old.
 class CardVerifierTest : public testing::Test {
  protected:
   CardVerifierTest()
       : workload_(load_small_workload()),
         factory_(workload_, plan_groups(workload_, 1, 1U << 20U).front(), kIdentity, arena_),
-        ledger_(get_ledger_type().create(
-            {{"max_accounts", 100}, {"max_holds", 100'000}, {"id_retention_s", kRetentionS}}, arena_)) {
+        ledger_(get_ledger_type().create({{"max_accounts", 100},
+                                          {"max_holds", 100'000},
+                                          {"max_packed_holds", kMaxPackedHolds},
+                                          {"id_retention_s", kRetentionS}},
+                                         arena_)) {
     ledger_->apply_version(3);
     ledger_->apply_settings(ledger_->get_local_settings());
     for (std::uint64_t index = 0; index < workload_.account_count; ++index) {
@@ -72,7 +77,7 @@ class CardVerifierTest : public testing::Test {
   }
 
   [[nodiscard]] std::vector<std::string> find_errors() const {
-    Verifier verifier({.card_model = CardModelOptions{1, workload_.account_count, kRetentionS}});
+    Verifier verifier({.card_model = CardModelOptions{1, workload_.account_count, kRetentionS, kMaxPackedHolds}});
     verifier.add_records(records_);
     verifier.add_outcomes(outcomes_);
     return verifier.finish_verification().errors;

@@ -15,19 +15,22 @@ constexpr AccountId kAccountCount = 4;
 // Sends one random history to the model and to two ledgers. The second has reserved more, and is often reloaded.
 class RandomHistory {
  public:
-  explicit RandomHistory(std::uint64_t seed)
+  RandomHistory(std::uint64_t seed, bool has_packed_holds)
       : random_(seed),
         has_large_amounts_(seed % 3 == 0),
+        has_packed_holds_(has_packed_holds),
         hold_id_count_(seed % 4 == 0 ? 60 : 4),
         exact_({{"max_accounts", kAccountCount - seed % 2},
                 {"max_holds", 1000},
                 {"max_card_records", seed % 5 == 0 ? 600 : draw_number(1, 40)},
+                {"max_packed_holds", has_packed_holds ? draw_number(1, 65'536 * (seed % 4 == 0 ? 20 : 3)) : 0},
                 {"id_retention_s", draw_number(1, 30)},
                 {"default_hold_timeout_ms", draw_number(1, 100'000)}}),
-        oversized_({{"max_holds", 2000}, {"max_card_records", 10'000}}),
+        oversized_({{"max_holds", 2000}, {"max_card_records", 10'000}, {"max_packed_holds", 3'000'000}}),
         settings_(exact_.get_machine().get_local_settings()),
         model_(settings_) {
-    oversized_.get_machine().apply_settings(settings_);
+    settings_.parameters[5] /= seed % 3 + 1;  // change_settings raises it.
+    apply_settings();
   }
 
   void run_step(std::set<ResultCode>& seen_codes) {
@@ -40,9 +43,11 @@ class RandomHistory {
     ASSERT_EQ(result, oversized_.execute_request(request));
     seen_codes.insert(result.code);
     check_state();
-    if (has_chance(40)) reload_snapshot();
-    if (has_chance(100)) change_retention();
+    if (has_chance(has_packed_holds_ ? 1000 : 40)) reload_snapshot();
+    if (has_chance(100)) change_settings();
   }
+
+  [[nodiscard]] const CardModel& get_model() const { return model_; }
 
  private:
   std::uint64_t draw_number(std::uint64_t minimum, std::uint64_t maximum) {
@@ -50,6 +55,7 @@ class RandomHistory {
   }
   bool has_chance(std::uint64_t denominator) { return draw_number(1, denominator) == 1; }
   Amount draw_amount() {
+    if (has_packed_holds_ && has_chance(30)) return (1 << 30) - draw_number(0, 20);
     if (!has_large_amounts_ || has_chance(2)) return draw_number(0, 20);
     return kMaxBalance / draw_number(1, 3) - draw_number(0, 20);
   }
@@ -96,6 +102,7 @@ class RandomHistory {
         .amount = draw_amount(),
         .currency = draw_currency(),
         .timeout_s = static_cast<std::uint32_t>(is_post || has_chance(2) ? 0 : draw_number(1, 200))};
+    if (has_packed_holds_) vary_hold(request);
     if (has_chance(20)) request.origin_time_s += static_cast<std::uint32_t>(draw_number(0, 100)) - 35;
     if (has_chance(2)) {
       request.flags = kForce;
@@ -109,12 +116,32 @@ class RandomHistory {
     }
     if (has_chance(6)) {
       request.flags |= kBatch;
-      request.id = {.high = draw_number(1, 3)};
+      request.id = {.high = draw_number(1, has_packed_holds_ ? 12 : 3)};
       request.id.low = std::max(model_.get_batch(request.id).next_row, 1U) + (has_chance(8) ? 1 : 0);
     }
     messages_.push_back(request);
     if (has_chance(20)) add_reverse_flag(request);
     return request;
+  }
+
+  // Selects each kind of id, mostly in two partitions, and the limits of a packed row's times.
+  void vary_hold(Request& request) {
+    if (request.timeout_s != 0 && has_chance(15)) request.timeout_s = (1 << 22) - draw_uniform(random_, 0U, 3U);
+    const std::uint64_t number = request.hold_id.low;
+    if (has_chance(8)) return;
+    // Times 5 and 6 have the same low 52 bits.
+    const Nanoseconds period_ns = 250LL * 86'400 * kSecond;
+    const std::array<Nanoseconds, 7> offsets_ns{
+        0, 0, 1, 86'500 * kSecond, (100 - 50 * 86'400) * kSecond, 7 - (1LL << 52), 7};
+    const Nanoseconds time_ns = kStartTimeNs + offset_ns_ / period_ns * period_ns + offsets_ns.at(number % 7);
+    const std::array<Id, 4> ids{Id{number << 16 | 1, number % 3 << 22}, Id{number << 56, ~(number % 3)},
+                                make_time_ordered_id(time_ns, (number / 7 + 1) << 16), Id{~number, ~number}};
+    const std::size_t kind = (number + request.account_id) % ids.size();
+    request.hold_id = ids.at(kind);
+    const std::uint64_t partition = model_.find_hold_partition(request).value_or(0);
+    const unsigned shift = kind == 1 ? 40 : 0;
+    const auto low_bits = static_cast<std::uint16_t>((request.hold_id.low >> shift) - partition - number / 7 % 2);
+    request.hold_id.low = (request.hold_id.low & ~(0xFFFFULL << shift)) | std::uint64_t{low_bits} << shift;
   }
 
   Request draw_repeat() {
@@ -133,6 +160,7 @@ class RandomHistory {
   void check_state() {
     for (AccountId id = 1; id <= kAccountCount; ++id) ASSERT_EQ(exact_.get_account(id), model_.get_account(id));
     ASSERT_EQ(exact_.get_record_count(), model_.get_record_count());
+    ASSERT_EQ(exact_.get_machine().get_extra_occupancy(), model_.get_packed_count());
     std::map<Currency, CardModel::Integer> sums;
     visit_accounts(exact_.get_machine(),
                    [&](const AccountRecord& account) { sums[account.currency] += account.posted; });
@@ -152,8 +180,12 @@ class RandomHistory {
     ASSERT_EQ(oversized_.get_machine().get_next_deadline(), exact_.get_machine().get_next_deadline());
   }
 
-  void change_retention() {
+  void change_settings() {
+    settings_.parameters[5] = exact_.get_machine().get_local_settings().parameters[5];
     settings_.parameters[2] = draw_number(1, 30);
+    apply_settings();
+  }
+  void apply_settings() {
     exact_.get_machine().apply_settings(settings_);
     oversized_.get_machine().apply_settings(settings_);
     model_.apply_settings(settings_);
@@ -161,6 +193,7 @@ class RandomHistory {
 
   Random random_;
   bool has_large_amounts_;
+  bool has_packed_holds_;
   std::uint64_t hold_id_count_;
   TestCardLedger exact_;
   TestCardLedger oversized_;
@@ -174,13 +207,30 @@ class RandomHistory {
 TEST(CardPropertyTest, AgreesWithTheModelWhateverTheReservedCapacityAndReloads) {
   std::set<ResultCode> seen_codes;
   for (std::uint64_t seed = 0; seed < 120; ++seed) {
-    RandomHistory history(seed);
+    RandomHistory history(seed, false);
     for (int step = 0; step < 800; ++step) {
       history.run_step(seen_codes);
       ASSERT_FALSE(HasFailure()) << "seed=" << seed << " step=" << step;
     }
   }
   EXPECT_EQ(seen_codes.size(), 18) << "every code of a valid card command";
+}
+
+// FLATLOG_SEED_COUNT lengthens the test.
+TEST(CardPropertyTest, AgreesWithTheModelWithPackedHolds) {
+  const char* seed_count = std::getenv("FLATLOG_SEED_COUNT");  // NOLINT(concurrency-mt-unsafe)
+  std::set<ResultCode> seen_codes;
+  std::set<std::string> seen_rules;
+  for (std::uint64_t seed = 0; seed < std::stoull(seed_count != nullptr ? seed_count : "20"); ++seed) {
+    RandomHistory history(seed, true);
+    for (int step = 0; step < 2000; ++step) {
+      history.run_step(seen_codes);
+      ASSERT_FALSE(HasFailure()) << "seed=" << seed << " step=" << step;
+    }
+    for (const auto& [rule, count] : history.get_model().rule_counts) seen_rules.insert(rule);
+  }
+  EXPECT_EQ(seen_rules, (std::set<std::string>{"full partition", "move to a record", "new hold", "repeat of a marker",
+                                               "reserved batch", "reversal of a marker", "reversal without funds"}));
 }
 
 // The model's searches are too slow for tables of many pages, so this checks them against a map of open holds.

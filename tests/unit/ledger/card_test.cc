@@ -59,7 +59,7 @@ TEST(CardTest, PassesTheScenarios) {
 }
 
 TEST(CardTest, DeriveIdIsTheStartOfTheSha256) {
-  EXPECT_EQ(derive_id("abc"), (Id{.low = 0xeacf018fbf1678ba, .high = 0x2322ae5dde404141}));
+  EXPECT_EQ(derive_id("abc"), (Id{.low = 0xeacf010000000000, .high = 0x2322ae5dde404141}));
 }
 
 TEST(CardTest, RequestHasTheDocumentedLayout) {
@@ -145,6 +145,22 @@ TEST(CardTest, RoleFollowsTheOperationAndFlags) {
   EXPECT_EQ(get_required_role(ledger::get_bytes(deposit)), Role::kClearing);
   EXPECT_EQ(get_required_role(ledger::get_bytes(settle)), Role::kAuthorizer);
   EXPECT_EQ(get_required_role({}), Role::kAuthorizer);
+}
+
+TEST(CardTest, OnlyAForcedReversalOverdrawsTheCounterparty) {
+  TestCardLedger ledger;
+  create_accounts(ledger);
+  Request post = make_message(Operation::kPost, 1, 0, 100'000);
+  Request return_post = make_message(Operation::kPost, 2, 0, 100'001);
+  std::swap(return_post.account_id, return_post.counterparty_id);
+  ASSERT_EQ(ledger.execute_request(post).code, kOk);
+  ASSERT_EQ(ledger.execute_request(return_post).code, kOk);
+  post.flags = kReverse;
+  EXPECT_EQ(ledger.execute_request(post).code, kInsufficientFunds);
+  EXPECT_EQ(ledger.get_account(kAcquirer).available, 99'999);
+  post.flags = kReverse | kForce;
+  EXPECT_EQ(ledger.execute_request(post).applied_amount, 100'000);
+  EXPECT_EQ(ledger.get_account(kAcquirer).available, -1);
 }
 
 TEST(CardTest, FullTableStopsNoReversalOrForcedCaptureOfAnOpenHold) {

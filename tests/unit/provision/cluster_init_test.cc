@@ -6,7 +6,9 @@
 #include <map>
 #include <set>
 
+#include "base/arena.h"
 #include "config/config_file.h"
+#include "flatlog/ledger_card.h"
 
 namespace flatlog {
 namespace {
@@ -20,11 +22,27 @@ std::unique_ptr<StateMachine> check_options(const StateMachineOptions& options, 
   return nullptr;
 }
 
+auto is_within_5_percent_above(std::uint64_t count) {
+  return testing::AllOf(testing::Gt(count), testing::Lt(count + (count / 20)));
+}
+
 class ClusterInitTest : public testing::Test {
  protected:
   void TearDown() override { std::filesystem::remove_all(options.directory); }
 
   Config create_config() { return load_config(init_cluster(options)); }
+
+  void add_ledger_options() {
+    options.state_machine_types[0].default_options.insert({{"reserved_time_ordered_holds", 0},
+                                                           {"max_remembered_ids", 0},
+                                                           {"max_card_records", 0},
+                                                           {"max_packed_holds", 0},
+                                                           {"id_retention_s", 600}});
+  }
+  std::uint64_t get_sized_option(const std::string& key) {
+    std::filesystem::remove_all(options.directory);
+    return create_config().state_machine_options.at(key);
+  }
 
   void expect_refusal(const std::string& message) {
     EXPECT_THAT([&] { init_cluster(options); }, testing::ThrowsMessage<Error>(HasSubstr(message)));
@@ -38,16 +56,69 @@ class ClusterInitTest : public testing::Test {
 };
 
 TEST_F(ClusterInitTest, PeakRateSizesTheLogAndTablesForTenMinutes) {
-  options.peak_rate = 300'000;
-  options.state_machine_types[0].default_options.insert(
-      {{"reserved_time_ordered_holds", 0}, {"max_remembered_ids", 0}});
+  options.load.peak_rate = 300'000;
+  add_ledger_options();
   options.overrides = {"max_remembered_ids=5", "segment_size_mib=64"};
   const Config config = create_config();
-  const std::uint64_t unpadded_bytes = options.peak_rate * (64 + 200) * 600;
+  const std::uint64_t unpadded_bytes = options.load.peak_rate * (64 + 200) * 600;
   EXPECT_THAT(config.segment_count * config.segment_size_bytes,
               testing::AllOf(testing::Gt(unpadded_bytes), testing::Lt(3 * unpadded_bytes)));
   EXPECT_EQ(config.state_machine_options.at("reserved_time_ordered_holds"), 90'000'000);
   EXPECT_EQ(config.state_machine_options.at("max_remembered_ids"), 5);
+  EXPECT_EQ(config.state_machine_options.at("max_packed_holds"), 90'000'000);
+  EXPECT_THAT(config.state_machine_options.at("max_card_records"), is_within_5_percent_above(300'000 * 660));
+}
+
+TEST_F(ClusterInitTest, AverageRateAndLifetimeSizeTheCardTables) {
+  add_ledger_options();
+  options.load = {.average_rate = 10'000, .hold_lifetime_h = 50};
+  constexpr std::uint64_t kHoldCount = 900'000'000ULL * 5 / 4;
+  EXPECT_EQ(get_sized_option("max_packed_holds"), kHoldCount);
+  options.overrides = {"max_packed_holds=1000"};
+  EXPECT_THAT(get_sized_option("max_card_records"), is_within_5_percent_above(kHoldCount));
+  options.load.peak_rate = 300'000;
+  options.overrides = {"id_retention_s=86400"};
+  constexpr std::uint64_t kOutcomeCount = (10'000 * 86'400) + (290'000 * 660);
+  constexpr std::uint64_t kUnpackedHoldCount = (kHoldCount + (290'000 * 300)) / 25;
+  EXPECT_THAT(get_sized_option("max_card_records"), is_within_5_percent_above(kOutcomeCount + kUnpackedHoldCount));
+}
+
+// No hold is closed, and each origin time is as far ahead as it may be, which keeps its outcome longest.
+TEST_F(ClusterInitTest, SizedLedgerDeclinesNothingInTenMinutesOfThePeak) {
+  namespace card = ledger::card;
+  options.state_machine_types = {get_ledger_type()};
+  options.load.peak_rate = 4000;
+  Arena arena;
+  const std::unique_ptr<StateMachine> machine = get_ledger_type().create(create_config().state_machine_options, arena);
+  machine->apply_version(get_ledger_type().max_version);
+  machine->apply_settings(machine->get_local_settings());
+  std::array<std::byte, kMaxResultBytes> result{};
+  CommandContext context;
+  for (const ledger::AccountId id : {1, 2}) {
+    const card::EncodedRequest request = card::encode_request(
+        {.operation = card::Operation::kSetAccount, .account_id = id, .version = 1, .credit_limit = 1ULL << 40});
+    machine->apply_command(context, get_bytes(request), result);
+  }
+  std::array<card::EncodedRequest, 2> requests{
+      card::encode_request({.operation = card::Operation::kHold, .account_id = 1, .amount = 1}),
+      card::encode_request({.operation = card::Operation::kPost, .account_id = 1, .counterparty_id = 2, .amount = 1})};
+  for (context.index = 1; context.index <= options.load.peak_rate * kPeakRetentionS; ++context.index) {
+    const auto time_s = static_cast<std::uint32_t>(context.index / options.load.peak_rate);
+    card::EncodedRequest& request = requests.at(context.index % 2);
+    request.id = request.hold_id = {.high = context.index * 0x9e3779b97f4a7c15};
+    request.origin_time_or_version = time_s + card::kMaxClockLeadS;
+    machine->advance_time(context.timestamp_ns = time_s * kSecond);
+    machine->apply_command(context, get_bytes(request), result);
+    ASSERT_EQ(result[0], std::byte{0}) << "index=" << context.index;
+  }
+}
+
+TEST_F(ClusterInitTest, ImpossibleLoadsAreRefused) {
+  add_ledger_options();
+  options.load = {.peak_rate = 10, .average_rate = 11};
+  expect_refusal("--average-rate 11 is above --peak-rate 10");
+  options.load = {.average_rate = 100'000, .hold_lifetime_h = 48};
+  expect_refusal("need room for 10800000000 holds");
 }
 
 TEST_F(ClusterInitTest, SitesRepeatAndTheFirstIsPreferred) {
@@ -75,7 +146,7 @@ TEST_F(ClusterInitTest, InvalidPlacementsAreRefused) {
 }
 
 TEST_F(ClusterInitTest, PeakRateKeepsAnExplicitSegmentCountAndRefusesTooManySegments) {
-  options.peak_rate = 300'000;
+  options.load.peak_rate = 300'000;
   options.state_machine_types.clear();
   options.overrides = {"state_machine=sequencer", "segment_size_mib=1"};
   expect_refusal("raise segment_size_mib=1");

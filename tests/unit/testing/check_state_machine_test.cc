@@ -199,6 +199,10 @@ TEST(CheckStateMachineTest, BuiltInStateMachinesPass) {
                                     {"id_retention_s", 60},     {"default_hold_timeout_ms", 20'000}};
   EXPECT_NO_THROW(testing::check_state_machine(get_ledger_type(), generator,
                                                {.state_machine_options = options, .command_count = 10'000}));
+  StateMachineOptions packed_options = options;
+  packed_options["max_packed_holds"] = 100'000;
+  EXPECT_NO_THROW(testing::check_state_machine(get_ledger_type(), generator,
+                                               {.state_machine_options = packed_options, .command_count = 3000}));
 }
 
 }  // namespace

@@ -1,0 +1,76 @@
+# A card hold in 24 bytes
+
+## Problem
+
+Card holds stay open for days, so a large network has a billion of them. A [card record](card-tables.md) takes 47.7 bytes, which is
+48 GB per replica for those holds. `init --peak-rate` also left `max_card_records` at a size for about 3,000 messages per second.
+
+## Options
+
+| Option | Bytes per hold | Why not |
+|---|---|---|
+| Card records | 47.7 | They remain, for arbitrary ids and for the holds that do not fit a packed row. |
+| Pages per source, sorted by time | 16.5 in a probe with version 2 holds | They need time-ordered ids, but gateways derive a hold's id from the network's message. Closed holds stay in their page until it is merged. |
+| Fixed rows in 65,536 partitions | 23.9 | Chosen. |
+
+## Design
+
+A row has 160 bits: 77 of the id, 31 of the account's rank, 30 of the amount and 22 of the deadline. The index adds 3.6 bytes and the
+deadline tree, with one leaf for 16 rows, 0.3.
+
+- **The partition stores 16 bits of the id.** It is the id's low 16 bits plus a hash of the other bits and the account, which can be
+  inverted. A position within a partition has 16 bits, so an index entry takes 3 bytes instead of 5.
+- **`derive_id` has 88 bits instead of 128.** A hold's id matters only within its account, and a message's only within its origin
+  second. A time-ordered id keeps 52 bits of its time, and the deadline supplies the others.
+- **The deadline is stored modulo 2^22 s,** relative to a base that never passes the earliest deadline. A hold of over 48.5 days takes a record.
+- **Rows never move,** so the opening or closing of a hold needs the before-images of one row and one list head. The free lists
+  are saved, because a row's address decides the order of equal deadlines. No address depends on the reserved capacity.
+- **The partition's hash has no key,** because results depend on it. Ids that collide fill one partition and then take records; the index
+  within a partition has a keyed hash.
+
+## Costs
+
+- Partitions fill unevenly, so a small table sends holds to the records early. `init` reserves records for 4% of the holds.
+- A forced capture must succeed when no record is free. It used to take its hold's record for its outcome, but an outcome does not fit
+  20 bytes. The next section has the options.
+- A snapshot has every layer that was ever used, so a table with one hold costs a save the scan of 2^20 rows.
+- The six capacities of the log's settings entry were taken, and 0.3.0 reads that entry. The last parameter, which was 0, became the
+  seventh.
+- The benchmark's card model needs the accounts' ranks to predict the order of expiry, so it assumes a ledger without other accounts
+  if holds expire.
+
+## Closing a packed hold while no record is free
+
+The first version left a *marker* in the hold's row, indexed in the hold's partition. It had two faults. `get_outcome` has only the origin
+time and the id, so it answered `unknown_message` for an applied capture, and the id's reuse on another hold was applied. And the
+first row of a new batch got `batches_full`. The requirements: no false answer, no second application, and no refused capture or reversal.
+
+| Option | Why not |
+|---|---|
+| Refuse with `ids_full` | It stops the capture, which may be `id_too_old` before a record is free. |
+| Withhold a record per packed hold, as for version 2 holds | That is 72 bytes per hold. With a limit on the withheld records, captures beyond it are refused. |
+| Delete the oldest outcome, and move the window past it | If the table filled within one second, the window passes the next capture's own origin time. |
+| Only a highest origin time, and no marker | A repeat would capture the hold again if an increment has reopened it. |
+| Put the marker into a partition chosen by its id | That partition may be full. Only the hold's own row is certain to be free. |
+| Markers in hash chains by message id | Chosen. |
+
+- **The chain's link is in the marker,** so any number of markers costs one 4-byte head per 32 rows, or 0.125 bytes per hold. The link takes 32 of
+  the marker's 136 bits, and the origin time 32, which leaves 56 for the id and 15 for the fingerprint. The row's partition checks the hold's key for free.
+  Dropping the origin time would give 88 bits of id, but then a raised `id_retention_s` could not renew a marker.
+- **`get_outcome` says that it cannot tell.** A marker has no amount or index, and a partial reversal leaves not even a marker, which was a
+  false `unknown_message` without packed holds too. One saved value, the highest origin time of such a message, covers both.
+- **A batch needs a whole record for 400 days,** and no encoding fits its id, position and totals into a row. So up to 65,536 records are
+  kept for batches that open by closing a packed hold. That is a bound and no proof; beyond it the capture must be sent online.
+
+## Checks
+
+Models in C++ and Python predict each result, including the addresses. They have the same author as the rules, so they show that the code
+follows the rules, and found neither fault. The C++ one agreed with the ledger for 3,000 seeds of 2,000 steps.
+
+Every unit test of the ledger compares saves through before-images with direct ones. `PackedHoldScenario` changes packed rows during a
+save in the simulator, and fails if `remove_row` bypasses `edit_row`.
+
+`scripts/measure_large_state.py --holds 2000000 --accounts 200000 --rate 20000 --duration-s 6` ran once on a busy host, as a test of
+the script. In a table of 2,060,000, 1,898,201 of the holds were packed, and the snapshot had 38.0 MB. The speed of commands on packed
+rows, and the time to load 100 million or a billion holds, are not measured. The 23.95 bytes follow from the layout; a unit test checks that
+a billion reserve less than 24 GB.

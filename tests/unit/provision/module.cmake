@@ -1,0 +1,1 @@
+target_link_libraries(provision_test PRIVATE flatlog_ledger)
