@@ -21,3 +21,7 @@ target_link_libraries(history_benchmark PRIVATE flatlog_history CLI11::CLI11)
 add_executable(state_generator state_generator.cc)
 flatlog_set_compile_options(state_generator)
 target_link_libraries(state_generator PRIVATE flatlog_provision flatlog_ledger CLI11::CLI11)
+
+add_executable(large_state_benchmark large_state_benchmark.cc)
+flatlog_set_compile_options(large_state_benchmark)
+target_link_libraries(large_state_benchmark PRIVATE flatlog::server flatlog::client flatlog::ledger CLI11::CLI11)
