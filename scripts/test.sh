@@ -6,7 +6,6 @@ source "$(dirname "$0")/common.sh"
 install_test_packages
 test_preset release
 
-# One process per suite, because several have a module named local_cluster.
 for suite in clients/python/tests tests/clients tests/acceptance tests/scripts; do
   # Debian's interpreter, which sees Debian's pytest.
   FLATLOG_EXECUTABLE=$PWD/build/release/flatlog PYTHONPATH=$PWD/clients/python \
@@ -14,5 +13,5 @@ for suite in clients/python/tests tests/clients tests/acceptance tests/scripts; 
 done
 
 unpack_prometheus
-FLATLOG_EXECUTABLE=$PWD/build/release/flatlog PYTHONPATH=$PWD/clients/python:$PWD/clients/python/tests \
+FLATLOG_EXECUTABLE=$PWD/build/release/flatlog PYTHONPATH=$PWD/clients/python \
   /usr/bin/python3 -m pytest -q tests/monitoring

@@ -15,7 +15,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from local_cluster import LIVENESS_TIMEOUT_S, LocalCluster
+from local_cluster import TIMEOUT_S, LocalCluster
 
 
 class Nemesis:
@@ -247,7 +247,7 @@ class Nemesis:
         # The node may exit before it replies, so the command's status says nothing.
         options = (f"--replica={node_id}", "--disk-error=EIO", "--timeout-ms=3000")
         self.cluster.run_command("admin", "inject-fault", *options)
-        exit_status = self.cluster.processes[node_id].wait(LIVENESS_TIMEOUT_S)
+        exit_status = self.cluster.processes[node_id].wait(TIMEOUT_S)
         del self.cluster.processes[node_id]
         if exit_status != 1:
             raise RuntimeError(f"node_id={node_id} exited with status {exit_status} after a write error, expected 1")

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from ledger_model import Operation, encode_operation
-from local_cluster import LIVENESS_TIMEOUT_S, LocalCluster, create_cluster
+from local_cluster import TIMEOUT_S, LocalCluster, create_cluster
 from wire import Channel, Reply, RequestType, Status, decode_reply, encode_request, read_frame
 
 SETTINGS = {
@@ -73,7 +73,7 @@ def execute_request(
         reader, writer = await cluster.file.open_channel(leader_id, Channel.CLIENT)
         try:
             writer.write(encode_request(request_type, session_id, sequence, min(sequence, 1), payload))
-            return decode_reply(await asyncio.wait_for(read_frame(reader), LIVENESS_TIMEOUT_S))
+            return decode_reply(await asyncio.wait_for(read_frame(reader), TIMEOUT_S))
         finally:
             writer.transport.abort()
 

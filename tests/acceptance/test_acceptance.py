@@ -1,6 +1,5 @@
 """A short fault campaign on real processes, and proof that the checker detects each kind of violation."""
 
-import os
 import struct
 from collections.abc import Callable, Iterator
 from dataclasses import replace
@@ -13,9 +12,9 @@ from campaign import RunOptions, record_run
 from checker import ARCHIVE_HEADER, Checker
 from history import Attempt, History, Subscription, load_history
 from ledger_model import Operation, encode_operation
+from local_cluster import EXECUTABLE
 from wire import ENTRY_HEADER, Entry, EntryType, RequestType, Status
 
-EXECUTABLE = Path(os.environ.get("FLATLOG_EXECUTABLE", "build/release/flatlog"))
 RATE_PER_S = 1000
 # A change to this list changes which faults each seed draws. Give a new kind its own case.
 SAMPLED_FAULT_NAMES = [

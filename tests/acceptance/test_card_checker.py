@@ -1,7 +1,6 @@
 """The checker detects wrong results of card commands, and wrong output of the audit."""
 
 import json
-import os
 from collections.abc import Callable
 from pathlib import Path
 
@@ -12,9 +11,8 @@ from campaign import RunOptions, record_run
 from card_model import CARD_RESULT, CardOperation, CardRequest, Flag, encode_card_request
 from checker import Checker
 from history import Attempt, History, load_history
+from local_cluster import EXECUTABLE
 from wire import RequestType, Status
-
-EXECUTABLE = Path(os.environ.get("FLATLOG_EXECUTABLE", "build/release/flatlog"))
 
 
 @pytest.fixture(scope="module")

@@ -1,7 +1,6 @@
 """The current executable uses the configuration, data directories, backup and archive of each release."""
 
 import json
-import os
 import re
 import shutil
 import tempfile
@@ -12,11 +11,10 @@ from typing import Any
 
 import pytest
 
-from local_cluster import LocalCluster, create_cluster
+from local_cluster import EXECUTABLE, LocalCluster, create_cluster
 from release_fixture import SETTINGS, fetch_role, record_command, run_json_command
 from wire import ClusterFile
 
-EXECUTABLE = Path(os.environ.get("FLATLOG_EXECUTABLE", "build/release/flatlog"))
 RELEASED_VERSIONS = ["0.1.0", "0.1.1", "0.1.2", "0.2.0", "0.3.0"]
 FIXTURE_PATHS = [Path(__file__).parent / "releases" / f"{version}.tar.xz" for version in RELEASED_VERSIONS]
 # available + held by account id. Account 3 has an open hold, whose expiry depends on the date.

@@ -14,10 +14,9 @@ from typing import Any
 import pytest
 
 from campaign import SETTINGS
-from local_cluster import LIVENESS_TIMEOUT_S, LocalCluster, create_cluster
+from local_cluster import EXECUTABLE, TIMEOUT_S, LocalCluster, create_cluster
 from nemesis import Nemesis
 from recorder import Recorder
-from test_acceptance import EXECUTABLE
 
 DEPOSIT = ("ledger", "deposit", "--account=1", "--amount=5")
 
@@ -110,7 +109,7 @@ def test_archive_fails_after_a_rollback_of_all_disks(cluster: LocalCluster, new_
     commit_deposits(cluster, 1 + new_deposit_count)
     with start_command(cluster, "archive", f"--directory={directory}", "--allow-gap") as archiver:
         try:
-            message = archiver.communicate(timeout=LIVENESS_TIMEOUT_S)[1]
+            message = archiver.communicate(timeout=TIMEOUT_S)[1]
         finally:
             archiver.kill()
     assert archiver.returncode > 0 and re.search("rollback|rolled back|beyond the end of the log", message), message
@@ -129,7 +128,7 @@ def test_running_subscriber_fails_after_a_rollback_of_all_disks(cluster: LocalCl
             roll_back_disks()
             commit_deposits(cluster, 20)
             subscriber.send_signal(signal.SIGCONT)
-            output, message = subscriber.communicate(timeout=LIVENESS_TIMEOUT_S)
+            output, message = subscriber.communicate(timeout=TIMEOUT_S)
         finally:
             subscriber.kill()
     assert subscriber.returncode > 0 and re.search("rollback|rolled back", message), message
@@ -153,7 +152,7 @@ def test_nothing_is_written_below_an_unmounted_volume(cluster: LocalCluster, tmp
     script = 'mount --bind "$0" /etc/fstab && exec "$@"'
     arguments = [str(fstab_path), str(EXECUTABLE), command, option, f"--config={cluster.file.path}"]
     result = subprocess.run(
-        [*unshare, "sh", "-c", script, *arguments], capture_output=True, text=True, timeout=LIVENESS_TIMEOUT_S
+        [*unshare, "sh", "-c", script, *arguments], capture_output=True, text=True, timeout=TIMEOUT_S
     )
     assert result.returncode == 1 and "/etc/fstab" in result.stderr, result.stderr
     assert list(mount_point.iterdir()) == []

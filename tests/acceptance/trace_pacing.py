@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 from ledger_model import Operation, encode_operation
-from local_cluster import LIVENESS_TIMEOUT_S, LocalCluster, create_cluster
+from local_cluster import TIMEOUT_S, LocalCluster, create_cluster
 from wire import Channel, ClusterFile, RequestType, encode_request, read_frame
 
 QUERY = encode_request(RequestType.QUERY, 0, 1, 0, encode_operation(Operation.BALANCE).ljust(4096, b"\0"))
@@ -33,7 +33,7 @@ async def send_single_queries(cluster: ClusterFile, node_id: int) -> None:
 
 async def measure_flood_rate(cluster: ClusterFile, node_id: int, other_client_count: int) -> float:
     """Returns bytes per second."""
-    async with asyncio.timeout(LIVENESS_TIMEOUT_S), asyncio.TaskGroup() as group:
+    async with asyncio.timeout(TIMEOUT_S), asyncio.TaskGroup() as group:
         tasks = [group.create_task(send_single_queries(cluster, node_id)) for _ in range(other_client_count)]
         reader, writer = await cluster.open_channel(node_id, Channel.CLIENT)
         await asyncio.sleep(0.5)

@@ -2,20 +2,17 @@
 
 import faulthandler
 import os
-import runpy
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
+from event_instance import EventInstance
+from installation import Installation
+from local_cluster import EXECUTABLE, REPOSITORY_ROOT
+from small_cluster import start_cluster  # noqa: F401
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / "clients/python/tests"))
-
-from event_instance import EventInstance  # noqa: E402
-from installation import Installation  # noqa: E402
-from local_cluster import EXECUTABLE, REPOSITORY_ROOT  # noqa: E402
-
-start_cluster = runpy.run_path(str(REPOSITORY_ROOT / "clients/python/tests/conftest.py"))["start_cluster"]
+sys.path.append(str(REPOSITORY_ROOT / "clients/python/tests"))  # For scripted_node.
 
 
 @pytest.fixture(scope="session")
@@ -24,13 +21,13 @@ def installation(tmp_path_factory):
     prefix = os.environ.get("FLATLOG_PREFIX")
     if prefix is None:
         prefix = tmp_path_factory.mktemp("prefix")
-        subprocess.run(["cmake", "--install", Path(EXECUTABLE).parent, "--prefix", prefix, "--strip"], check=True,
+        subprocess.run(["cmake", "--install", EXECUTABLE.parent, "--prefix", prefix, "--strip"], check=True,
                        stdout=subprocess.DEVNULL)
     return Installation(Path(prefix))
 
 
 @pytest.fixture
-def create_instance(start_cluster):
+def create_instance(start_cluster):  # noqa: F811
     """Returns a function that makes an EventInstance of a cluster. The instances are killed before the clusters."""
     instances = []
     faulthandler.dump_traceback_later(300, exit=True, file=sys.__stderr__)  # Some calls of librdkafka have no timeout.

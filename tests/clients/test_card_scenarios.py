@@ -297,4 +297,4 @@ def test_scenarios_pass_in_every_language(commands, start_cluster):
             for future in futures:
                 future.result()
         check_audit(cluster, results, len(drivers) if selects_waiting else 0)
-        cluster.stop()
+        cluster.kill_nodes()

@@ -132,11 +132,13 @@ def test_another_history_is_an_error(start_cluster, create_instance):
     assert "partition_count=4, not 5" in subprocess.run(
         [*instance.get_command()[:6], "--partitions=5"], stderr=subprocess.PIPE, text=True, timeout=TIMEOUT_S).stderr
 
-    cluster.stop()
+    cluster.kill_nodes()
     for path in cluster.config_path.parent.iterdir():
         if path not in (cluster.config_path, instance.directory):
             shutil.rmtree(path) if path.is_dir() else path.unlink()
-    cluster.start()
+    cluster.format_voters()
+    cluster.start_stopped_nodes()
+    cluster.wait_until_recovered()
     assert instance.run_until_failure().returncode == 4
     execute_commands(cluster, make_deposits(200))
     assert instance.run_until_failure().returncode == 5

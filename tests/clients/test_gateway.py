@@ -64,12 +64,12 @@ def test_each_payment_is_charged_once(gateway_command, start_cluster, tmp_path):
                 assert (account.posted, account.held) == (-count * charged, 0)
 
         for percentage in (10, 25, 40, 55):
-            leader_id = cluster.wait_for_leader()
+            leader_id = cluster.wait_until_recovered()
             with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
                 try:
                     if percentage == 40:
                         wait_for_revenue(process, total // 3)
-                        cluster.kill_replica(leader_id)
+                        cluster.stop_nodes([leader_id])
                     wait_for_revenue(process, total * percentage // 100)
                 finally:
                     process.kill()

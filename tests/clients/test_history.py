@@ -124,7 +124,7 @@ def test_revocation_closes_connections_and_holds_without_the_cluster(start_clust
     assert run_history(instance, "account", 1, "--certificate", "reports").returncode == 1
 
     instance.stop()
-    cluster.stop()
+    cluster.kill_nodes()
     start_history(instance)
     read_history(instance, "account", 1)
     assert run_history(instance, "account", 1, "--certificate", "reports").returncode == 1

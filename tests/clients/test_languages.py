@@ -30,10 +30,10 @@ def test_client(test_command, start_cluster, tls):
         for line in process.stdout:
             print(line, end="")
             if line == "kill the leader\n":
-                cluster.kill_replica(cluster.wait_for_leader())
+                cluster.stop_nodes([cluster.wait_until_recovered()])
                 process.stdin.write("\n")
             elif line == "stop the cluster\n":
-                cluster.stop()
+                cluster.kill_nodes()
                 process.stdin.write("\n")
     assert process.returncode == 0
     assert not cluster.processes

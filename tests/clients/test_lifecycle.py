@@ -78,7 +78,7 @@ def test_java_client_completes_every_future_and_closes(installation, start_clust
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         try:
             assert process.stdout.readline() == "stop the cluster\n"
-            cluster.stop()
+            cluster.kill_nodes()
             assert process.communicate("\n", TIMEOUT_S)[0] == "4096\n"
             assert process.returncode == 0
         finally:

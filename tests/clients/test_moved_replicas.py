@@ -18,16 +18,16 @@ def move_replicas(cluster):
     text = cluster.config_path.read_text()
     assert "127.0.0.1" in text
     cluster.config_path.write_text(text.replace("127.0.0.1", "127.0.0.2"))
-    for replica_id in cluster.replica_ids:
-        cluster.start_replica(replica_id)
-    cluster.wait_for_leader()
+    cluster.reload_config()
+    cluster.start_stopped_nodes()
+    cluster.wait_until_recovered()
 
 
 def test_python_client_reloads_the_addresses(start_cluster):
     cluster = start_cluster()
     with Client(cluster.config_path, timeout_s=TIMEOUT_S) as client:
         first_index = client.execute_command(b"a").log_index
-        cluster.stop()
+        cluster.kill_nodes()
         move_replicas(cluster)
         assert client.execute_command(b"b").log_index > first_index
 
@@ -61,7 +61,7 @@ def open_c_client(installation, cluster):
 def test_c_client_reloads_the_addresses(installation, start_cluster):
     cluster = start_cluster()
     with open_c_client(installation, cluster) as (submit_command, poll_index):
-        cluster.stop()
+        cluster.kill_nodes()
         move_replicas(cluster)
         submit_command()
         while (log_index := poll_index(TIMEOUT_NS.value)) is None:
@@ -72,7 +72,7 @@ def test_c_client_reloads_the_addresses(installation, start_cluster):
 def test_c_client_abandons_a_dial_to_a_previous_address(installation, start_cluster):
     cluster = start_cluster()
     with open_c_client(installation, cluster) as (_, poll_index), contextlib.ExitStack() as stack:
-        cluster.stop()
+        cluster.kill_nodes()
         poll_index(5 * 10**8)  # Until its dials are refused, it assumes that the leader still serves.
         config, text = load_config(cluster.config_path), cluster.config_path.read_text()
         silent_servers = [stack.enter_context(socket.create_server((node.host, node.port))) for node in config.replicas]

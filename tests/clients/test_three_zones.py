@@ -10,7 +10,8 @@ import sys
 from pathlib import Path
 
 from event_instance import reserve_port
-from local_cluster import EXECUTABLE, LEDGER_SETTINGS, REPOSITORY_ROOT, SETTINGS
+from local_cluster import EXECUTABLE, REPOSITORY_ROOT
+from small_cluster import LEDGER_SETTINGS, SETTINGS
 
 
 def test_guide_prints_what_its_comments_state(tmp_path):

@@ -14,7 +14,8 @@ from pathlib import Path
 
 import pytest
 from flatlog import Client
-from local_cluster import EXECUTABLE, REPOSITORY_ROOT, LocalCluster, wait_until
+from local_cluster import EXECUTABLE, REPOSITORY_ROOT, wait_until
+from small_cluster import create_small_cluster
 
 PROMETHEUS = os.environ.get("PROMETHEUS_EXECUTABLE", REPOSITORY_ROOT / "build/prometheus/usr/bin/prometheus")
 ALERTS_PATH = REPOSITORY_ROOT / "packaging/prometheus/alerts.yml"
@@ -32,9 +33,8 @@ class Deployment:
     def __init__(self, directory, cleanup):
         self.directory = directory
         self.cleanup = cleanup
-        self.cluster = LocalCluster(directory, {"tls": "true", "max_accounts": 1, **SITES})
-        cleanup.callback(self.cluster.stop)
-        self.cluster.start()
+        self.cluster = create_small_cluster(directory, {"tls": "true", "max_accounts": 1, **SITES})
+        cleanup.enter_context(self.cluster).wait_until_recovered()
         self.archiver = self.start_process([EXECUTABLE, "archive", "--config", self.cluster.config_path,
                                             "--directory", directory / "archive"])
         replicas = tomllib.loads(self.cluster.config_path.read_text())["replica"]
@@ -44,7 +44,8 @@ class Deployment:
         with self.cluster.config_path.open("a") as file:
             file.write(f'\n[[observer]]\nid = 4\nhost = "127.0.0.1"\nport = {port}\nmetrics_port = {port + 1}\n')
         self.cluster.run("admin", "issue-certificate", "--replica", 4)
-        self.cluster.start_replica(4)
+        self.cluster.reload_config()
+        self.cluster.start_nodes([4])
         targets.append(f"127.0.0.1:{port + 1}")
         (directory / "prometheus.yml").write_text(json.dumps({
             "global": {"scrape_interval": "500ms", "evaluation_interval": "500ms"},
@@ -71,7 +72,7 @@ class Deployment:
 
     def has_scraped_all_replicas(self):
         try:
-            return len(self.run_query("flatlog_archive_index")) == len(self.cluster.replica_ids)
+            return len(self.run_query("flatlog_archive_index")) == len(self.cluster.voter_ids)
         except OSError:
             return False
 
@@ -147,8 +148,8 @@ def test_setting_on_which_the_members_disagree_is_reported(deployment):
     cluster = deployment.cluster
     cluster.config_path.write_text(re.sub(r"(?m)^default_hold_timeout_ms = .*", "default_hold_timeout_ms = 5",
                                           cluster.config_path.read_text()))
-    cluster.kill_replica(3)
-    cluster.start_replica(3)
+    cluster.stop_nodes([3])
+    cluster.start_nodes([3])
     assert deployment.wait_for_alert("FlatlogSettingsDiffer")["key"] == "default_hold_timeout_ms"
     deployment.wait_for_warning("default_hold_timeout_ms=604800000 is in force, but the files have 5 on node 3;")
 

@@ -1,7 +1,6 @@
 """scripts/plot_report.py draws the report of a real benchmark run."""
 
 import json
-import os
 import subprocess
 import sys
 from pathlib import Path
@@ -9,7 +8,8 @@ from xml.etree import ElementTree
 
 import pytest
 
-EXECUTABLE = Path(os.environ.get("FLATLOG_EXECUTABLE", "build/release/flatlog"))
+from local_cluster import EXECUTABLE
+
 SCRIPT_PATH = Path(__file__).parents[2] / "scripts" / "plot_report.py"
 WORKLOAD = """
 seed = 1

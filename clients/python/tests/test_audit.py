@@ -52,7 +52,7 @@ def test_reader_resumes_through_a_wrapped_log_and_a_leader_kill(start_cluster):
         for round_number in range(20):
             with AuditSubscription(cluster.config_path, next_index, executable=EXECUTABLE) as subscription:
                 if round_number == 10:
-                    cluster.kill_replica(cluster.wait_for_leader())
+                    cluster.stop_nodes([cluster.wait_until_recovered()])
                 client.execute_commands([deposit] * 1000)
                 expected_count = Ledger(client).get_balance(1).available
                 while len(balances) < expected_count:

@@ -145,10 +145,10 @@ def test_load_resumes_through_kills_of_itself_and_the_leader(open_ledger, tmp_pa
     with subprocess.Popen(command) as process:
         wait_for_percentage(10)
         process.kill()
-    leader_id = cluster.wait_for_leader()
+    leader_id = cluster.wait_until_recovered()
     processes = [subprocess.Popen(command, stdout=subprocess.PIPE) for _ in range(2)]
     wait_for_percentage(40)
-    cluster.kill_replica(leader_id)
+    cluster.stop_nodes([leader_id])
     for process in processes:
         report = json.loads(process.communicate(timeout=TIMEOUT_S)[0])
         assert process.returncode == 0 and report["earlier_row_count"] > 0
@@ -162,7 +162,7 @@ def test_load_fails_once_the_cluster_stops_answering(open_ledger, tmp_path):
     with subprocess.Popen([EXECUTABLE, "ledger", "load", tmp_path / "clearing.csv", "--config", cluster.config_path,
                            "--timeout-ms=3000"], stderr=subprocess.PIPE, text=True) as process:
         wait_until(lambda: process.poll() is not None or ledger.get_account(2).posted)
-        cluster.stop()
+        cluster.kill_nodes()
         assert "the same command continues it" in process.communicate(timeout=TIMEOUT_S)[1] and process.returncode == 1
 
 

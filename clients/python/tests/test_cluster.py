@@ -62,7 +62,7 @@ def test_ledger_operations_agree_with_the_command_line(start_cluster):
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "pause"])
 def test_pipelined_commands_are_applied_once_across_a_leader_failure(start_cluster, signal_number):
     cluster = start_cluster()
-    leader = cluster.processes[cluster.wait_for_leader()]
+    leader = cluster.processes[cluster.wait_until_recovered()]
     commands = make_deposits(20000)
     with open_client(cluster, window_size=32) as client, Subscription(cluster.config_path) as subscription:
         with ThreadPoolExecutor() as executor:
@@ -81,12 +81,12 @@ def test_pipelined_commands_are_applied_once_across_a_leader_failure(start_clust
 def test_subscription_survives_the_restart_of_every_node(start_cluster):
     cluster = start_cluster()
     with open_client(cluster) as client, Subscription(cluster.config_path) as subscription:
-        for replica_id in (*cluster.replica_ids, 1):
+        for replica_id in (*cluster.voter_ids, 1):
             expected_indexes = [completion.log_index for completion in client.execute_commands(make_deposits(100))]
             assert [command.log_index for command in itertools.islice(subscription, 100)] == expected_indexes
-            cluster.kill_replica(replica_id)
-            cluster.start_replica(replica_id)
-            cluster.wait_for_leader()
+            cluster.stop_nodes([replica_id])
+            cluster.start_nodes([replica_id])
+            cluster.wait_until_recovered()
         assert subscription.last_error
 
 
@@ -94,7 +94,7 @@ def test_command_for_a_stopped_cluster_is_refused(start_cluster):
     cluster = start_cluster()
     with open_client(cluster) as client:
         Ledger(client).deposit(1, 1)
-        cluster.stop()
+        cluster.kill_nodes()
         with pytest.raises(RefusedError, match="status=not_leader"):
             client.execute_command(b"a", timeout_s=0.2)
 
@@ -166,7 +166,7 @@ def test_rejected_certificate_is_permission_denied(start_cluster, tmp_path, kill
     for suffix in ("pem", "key"):
         shutil.copy(tmp_path / f"tls/client.{suffix}", cluster.config_path.parent / "tls")
     for replica_id in killed_replica_ids:
-        cluster.kill_replica(replica_id)
+        cluster.stop_nodes([replica_id])
     with open_client(cluster) as client:
         [refusal] = client.execute_commands([b"a"], timeout_s=timeout_s)
     assert (refusal.status, refusal.reason) == (Status.INVALID_REQUEST, Reason.PERMISSION_DENIED)

@@ -263,9 +263,9 @@ def test_issuing_ca_is_trusted_without_its_root(start_cluster):
                                       datetime(2120, 1, 1), extensions)
     root_key = ec.generate_private_key(ec.SECP256R1())
     ca_path.write_bytes(builder.sign(root_key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM))
-    for replica_id in cluster.replica_ids:
-        cluster.kill_replica(replica_id)
-        cluster.start_replica(replica_id)
+    for replica_id in cluster.voter_ids:
+        cluster.stop_nodes([replica_id])
+        cluster.start_nodes([replica_id])
     with Client(cluster.config_path, timeout_s=TIMEOUT_S) as client:
         assert client.execute_queries([b"a"])[0].status is Status.OK
 

@@ -42,7 +42,7 @@ def test_integers_are_numbers_only_while_a_double_holds_them(start_cluster, tmp_
     assert next(list_ledger(cluster.config_path, executable=EXECUTABLE)) == Account(account_id, 2**53 - 1, 1)
     assert isinstance(parse_lines(run_flatlog("ledger", "generate-id", "--json"))[0]["id"], str)
     parse_lines(run_flatlog("init", "--directory", tmp_path, "--json"))
-    cluster.stop()
+    cluster.kill_nodes()
     assert run_json("inspect", "--replica=1") and run_json("inspect", "--replica=1", "--dump")
 
 

@@ -13,15 +13,15 @@ from flatlog import Client, RequestError
 def test_client_gets_no_result_of_another_after_a_rollback_of_all_disks(start_cluster, tmp_path):
     cluster = start_cluster()
     directory = cluster.config_path.parent
-    cluster.stop()
+    cluster.kill_nodes()
     shutil.copytree(directory, tmp_path / "copy")
-    cluster.start_after_reboot()
+    cluster.reboot_nodes()
     with Client(cluster.config_path) as old_client:
         old_client.execute_command(b"a", timeout_s=TIMEOUT_S)
-        cluster.stop()
+        cluster.kill_nodes()
         shutil.rmtree(directory)
         shutil.copytree(tmp_path / "copy", directory)
-        cluster.start_after_reboot()
+        cluster.reboot_nodes()
         with Client(cluster.config_path) as new_client:
             indexes = [new_client.execute_command(b"b", timeout_s=TIMEOUT_S).log_index for _ in range(2)]
             with contextlib.suppress(RequestError):

@@ -23,9 +23,9 @@ def run_reader(*arguments):
 def test_command_line_readers_refuse_a_rolled_back_log(start_cluster, tmp_path):
     cluster = start_cluster()
     directory = cluster.config_path.parent
-    cluster.stop()
+    cluster.kill_nodes()
     shutil.copytree(directory, tmp_path / "copy")
-    cluster.start_after_reboot()
+    cluster.reboot_nodes()
 
     def get_readers(archive_name, last_index):
         cluster.run("archive", "--directory", tmp_path / archive_name, "--to", last_index)
@@ -38,10 +38,10 @@ def test_command_line_readers_refuse_a_rolled_back_log(start_cluster, tmp_path):
     for reader in get_readers("old", indexes[-1]):
         assert [json.loads(text)["index"] for text in run_reader(*reader, *position).stdout.splitlines()] == indexes[5:]
 
-    cluster.stop()
+    cluster.kill_nodes()
     shutil.rmtree(directory)
     shutil.copytree(tmp_path / "copy", directory)
-    cluster.start_after_reboot()
+    cluster.reboot_nodes()
     for reader in get_readers("new", send_deposits(cluster, 30)[-1]):
         process = run_reader(*reader, *position)
         assert process.returncode != 0 and process.stdout == "" and "rolled back" in process.stderr

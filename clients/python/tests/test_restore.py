@@ -3,7 +3,8 @@
 import json
 
 import pytest
-from local_cluster import EXECUTABLE, LocalCluster, wait_until
+from local_cluster import EXECUTABLE, wait_until
+from small_cluster import create_small_cluster
 
 from flatlog import NotRetainedError, Subscription
 from flatlog.audit import AuditSubscription
@@ -20,14 +21,13 @@ def test_only_a_subscription_at_the_restored_index_continues(start_cluster, tmp_
     lost_index = deposit(old_cluster)
     with Subscription(old_cluster.config_path, restored_index, restored_index) as subscription:
         checksum = next(subscription).checksum
-    old_cluster.stop()
+    old_cluster.kill_nodes()
 
-    cluster = LocalCluster(old_cluster.config_path.parent / "new", {})
+    cluster = create_small_cluster(old_cluster.config_path.parent / "new", {})
     cluster.run("restore", "--from", tmp_path / "backup", "--to", restored_index)
     try:
-        for replica_id in cluster.replica_ids:
-            cluster.start_replica(replica_id)
-        cluster.wait_for_leader()
+        cluster.start_stopped_nodes()
+        cluster.wait_until_recovered()
         new_indexes = [deposit(cluster) for _ in range(lost_index - restored_index + 1)]
         with Subscription(cluster.config_path, lost_index + 1) as subscription, pytest.raises(NotRetainedError):
             next(subscription)
@@ -35,7 +35,7 @@ def test_only_a_subscription_at_the_restored_index_continues(start_cluster, tmp_
                           previous_checksum=checksum) as subscription:
             assert [command.log_index for command in subscription] == new_indexes
     finally:
-        cluster.stop()
+        cluster.kill_nodes()
 
 
 def read_to_index(subscription, read_batch, index):
@@ -56,14 +56,13 @@ def test_saved_positions_include_entries_without_commands(start_cluster, tmp_pat
         read_to_index(audit, audit.read_events, restored_index)
     with Subscription(old_cluster.config_path, 1, restored_index) as subscription:
         read_to_index(subscription, subscription.read_commands, restored_index)
-    old_cluster.stop()
+    old_cluster.kill_nodes()
 
-    cluster = LocalCluster(old_cluster.config_path.parent / "new", {})
+    cluster = create_small_cluster(old_cluster.config_path.parent / "new", {})
     cluster.run("restore", "--from", tmp_path / "backup")
     try:
-        for replica_id in cluster.replica_ids:
-            cluster.start_replica(replica_id)
-        cluster.wait_for_leader()
+        cluster.start_stopped_nodes()
+        cluster.wait_until_recovered()
         index = deposit(cluster)
         with AuditSubscription(cluster.config_path, audit.next_index, executable=EXECUTABLE) as resumed_audit:
             assert next(resumed_audit).log_index == index
@@ -72,4 +71,4 @@ def test_saved_positions_include_entries_without_commands(start_cluster, tmp_pat
                           previous_checksum=subscription.previous_checksum) as resumed_subscription:
             assert next(resumed_subscription).log_index == index
     finally:
-        cluster.stop()
+        cluster.kill_nodes()
