@@ -23,8 +23,6 @@ constexpr Index kMaxPostponedCount = 256;
 // The polls of an embedded state machine may be far apart because of its own commands.
 constexpr Nanoseconds kRarePollIntervalNs = 200 * kMicrosecond;
 constexpr Index kAppliesPerClockRead = 64;
-// A leader without input is polled this often, for its timers and for everything that has_work does not check.
-constexpr Nanoseconds kIdlePollIntervalNs = 100 * kMicrosecond;
 
 RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_seed) {
   const Config& config = parts.replica.config;
@@ -54,14 +52,6 @@ VoteState get_vote_state(const HardState& state) {
 
 SnapshotBase get_snapshot_base(const ReplicatedState& state) {
   return {state.get_applied_id(), state.get_timestamp_ns(), state.get_membership(), state.get_incarnations()};
-}
-
-// A stall inside a poll stops the leader, and half of a short poll is a fixed cost. So a leader may pause after a poll,
-// for 2.5 times its duration and at most sequencer_pause_us.
-Nanoseconds get_pause_end_ns(const ReplicaView& replica, Nanoseconds poll_start_ns) {
-  if (replica.config.sequencer_pause_ns == 0) return 0;
-  const Nanoseconds poll_end_ns = replica.clock.get_monotonic_ns();
-  return poll_end_ns + std::min((poll_end_ns - poll_start_ns) * 5 / 2, replica.config.sequencer_pause_ns);
 }
 
 // Any thread. Returns whether a request is waiting, and loads what the admission of each queue's first few needs.
@@ -218,16 +208,14 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   work_count += synchronize_hard_state();
   const bool is_idle = status_.is_serving != 0 && !is_saving_hard_state_ && applied_index_ == log_.get_commit_index() &&
                        query_count == 0;
-  latest_poll_ns_.store(is_idle ? now_ns + kIdlePollIntervalNs : 0, std::memory_order_relaxed);
-  earliest_poll_ns_.store(is_idle ? get_pause_end_ns(parts_.replica, now_ns) : 0, std::memory_order_relaxed);
+  poll_schedule_.record_poll(now_ns, is_idle, parts_.replica.clock);
   polled_durable_index_.store(disk_.durable_index, std::memory_order_relaxed);
   polled_applied_index_.store(applied_index_, std::memory_order_relaxed);
   return work_count + query_count;
 }
 
 bool Sequencer::has_work(Nanoseconds now_ns) const {
-  if (now_ns < earliest_poll_ns_.load(std::memory_order_relaxed)) return false;
-  return has_queued_input() || now_ns >= latest_poll_ns_.load(std::memory_order_relaxed);
+  return !poll_schedule_.is_paused(now_ns) && (has_queued_input() || poll_schedule_.is_due(now_ns));
 }
 
 bool Sequencer::has_queued_input() const {
@@ -237,7 +225,7 @@ bool Sequencer::has_queued_input() const {
   if (has_frames)
     parts_.ring.preload_entries(polled_applied_index_.load(std::memory_order_relaxed) + 1, kPreloadedEntryCount);
   return writer_.get_durable_index() != polled_durable_index_.load(std::memory_order_relaxed) || has_frames ||
-         has_requests || latest_poll_ns_.load(std::memory_order_relaxed) == 0;
+         has_requests || poll_schedule_.has_remaining_work();
 }
 
 DiskState Sequencer::read_disk_state(Nanoseconds now_ns) {

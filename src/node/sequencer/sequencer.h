@@ -13,6 +13,7 @@
 #include "node/sequencer/admission.h"
 #include "node/sequencer/clock_keeper.h"
 #include "node/sequencer/freshness_publisher.h"
+#include "node/sequencer/poll_schedule.h"
 #include "node/snapshot/serving_source.h"
 #include "node/snapshot/snapshotter.h"
 #include "raft/raft.h"
@@ -138,8 +139,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   std::atomic<bool> is_shutdown_requested_ = false;
   std::atomic<bool> is_ready_to_exit_ = false;
   // What has_work needs. Other threads read it only while this one's thread is stalled.
-  alignas(kCacheLineBytes) std::atomic<Nanoseconds> latest_poll_ns_ = 0;
-  std::atomic<Nanoseconds> earliest_poll_ns_ = 0;
+  alignas(kCacheLineBytes) PollSchedule poll_schedule_{config_.sequencer_pause_ns};
   std::atomic<Index> polled_durable_index_ = 0;
   std::atomic<Index> polled_applied_index_ = 0;
 };
