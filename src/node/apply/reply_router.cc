@@ -7,6 +7,8 @@ namespace flatlog {
 namespace {
 
 constexpr std::size_t kMaxQueriesPerCall = 64;
+// The libraries' default timeout, after which most clients no longer wait for the reply.
+constexpr Nanoseconds kMaxCommitWaitNs = 5 * kSecond;
 
 }  // namespace
 
@@ -244,6 +246,22 @@ void ReplyRouter::answer_query(const Requester& requester, Bytes query, const Cl
     return send_reply(requester, Status::kInvalidRequest, Reason::kQueryFailed);
   }
   send_or_hold_reply(requester, state_.get_applied_id().index, result);
+}
+
+// Other requests keep waiting, because a retry would append another entry.
+void ReplyRouter::abort_overdue_commands(Nanoseconds now_ns) {
+  const auto is_overdue = [now_ns](const Deferred& deferred) {
+    return now_ns - deferred.requester.read_time_ns >= kMaxCommitWaitNs;
+  };
+  if (deferred_.empty() || !is_overdue(deferred_.front())) return;
+  for (std::size_t count = deferred_.size(); count > 0; --count) {
+    const Deferred deferred = deferred_.pop();
+    if (deferred.requester.type == RequestType::kCommand && is_overdue(deferred)) {
+      send_reply(deferred.requester, Status::kOutcomeUnknown);
+    } else {
+      deferred_.push(deferred);
+    }
+  }
 }
 
 void ReplyRouter::abort_deferred() {

@@ -63,6 +63,8 @@ class ReplyRouter {
   std::size_t complete_queries(Index commit_index, const Clock& clock, Nanoseconds max_duration_ns);
   // Answers everything that waits, because leadership was lost.
   void abort_deferred();
+  // Call while the leader cannot commit. Answers kOutcomeUnknown to the commands that have waited for seconds.
+  void abort_overdue_commands(Nanoseconds now_ns);
 
   [[nodiscard]] const LatencyCounters& get_commit_latency() const { return commit_latency_; }
 

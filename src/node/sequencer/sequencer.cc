@@ -387,6 +387,7 @@ void Sequencer::run_timers(Nanoseconds now_ns) {
   const bool is_loaded = is_rate_high && !raft_.is_leader() && !raft_.is_fetch_needed();
   if (is_loaded != is_loaded_follower()) is_loaded_follower_.store(is_loaded, std::memory_order_relaxed);
   admission_.run_timers();
+  if (raft_.is_leader() && !raft_.has_quorum_log_space()) replies_.abort_overdue_commands(now_ns);
   if (!is_installing_) auditor_.run_timers(!disk_.is_log_full);
   publish_status(now_ns);
   freshness_.publish_fetching_members(status_);

@@ -23,8 +23,8 @@ class ProgressScenario : public Scenario {
   }
 
   // Returns when replica 2 has several seconds of fetching left.
-  void start_with_fetching_follower(std::size_t replica_count) {
-    start_with_default_timeouts(replica_count, 8 * kKibibyte);
+  void start_with_fetching_follower(std::size_t replica_count, std::size_t catch_up_bytes_per_s = 8 * kKibibyte) {
+    start_with_default_timeouts(replica_count, catch_up_bytes_per_s);
     crash_nodes({2});
     for (int count = 0; count < 50; ++count) {
       commit_commands(1, 1000);
@@ -424,6 +424,33 @@ TEST_F(ProgressScenario, MajorityThatNeedsAFetchingFollowerCausesBusy) {
   wait_until("the fetch ends", [&] { return !is_fetching(2); });
   advance_time(20 * kMillisecond);
   commit_commands(1);
+}
+
+TEST_F(ProgressScenario, CommandThatWaitsForACatchUpOrADiskEndsAfterFiveSeconds) {
+  for (const bool is_fetch : {true, false}) {
+    is_fetch ? start_with_fetching_follower(3, 2 * kKibibyte) : start_with_default_timeouts(3);
+    RawClient client(get_cluster(), 1);
+    const SessionId session_id = client.register_session();
+    const CommandId id = get_history().create_command(64);
+    power_off_nodes({3});
+    if (!is_fetch) stall_disks({2}, 8 * kSecond);
+    client.send_command(session_id, 1, id);
+    ASSERT_FALSE(client.try_receive_reply(4900 * kMillisecond)) << "is_fetch=" << is_fetch;
+    const std::optional<RawClient::Reply> reply = client.try_receive_reply(200 * kMillisecond);
+    ASSERT_TRUE(reply) << "is_fetch=" << is_fetch;
+    EXPECT_EQ(reply->header.status, Status::kOutcomeUnknown);
+
+    // The entry stays in the log, so a retry is never refused, and gets the result of the first attempt.
+    const Index last_index = get_status(1).last_index;
+    ReplyHeader retry{.status = Status::kOutcomeUnknown};
+    for (int count = 0; count < 10 && retry.status == Status::kOutcomeUnknown; ++count) {
+      client.send_command(session_id, 1, id);
+      retry = client.try_receive_reply(6 * kSecond).value().header;
+    }
+    EXPECT_EQ(retry.status, Status::kOk);
+    EXPECT_LE(retry.index, last_index);
+    EXPECT_EQ(get_history().get_leader_count(), 1);
+  }
 }
 
 TEST_F(ProgressScenario, EndOfANeededFetchCausesNoElection) {
