@@ -10,20 +10,12 @@ namespace {
 constexpr Nanoseconds kMinQueueDelayNs = 150 * kMicrosecond;
 constexpr std::size_t kMinQueueBytes = 16 * kKibibyte;
 // Well below the 4 ms of queue at which admission starts to refuse.
-constexpr Nanoseconds kMinCongestionDurationNs = 500 * kMicrosecond;
-// Only direct replication shows whether the link is still too slow, and each attempt builds a queue if it is.
-constexpr Nanoseconds kMinRelayDurationNs = 10 * kSecond;
-constexpr Nanoseconds kMaxRelayDurationNs = 160 * kSecond;
+constexpr Nanoseconds kMinCongestionDurationNs = kMillisecond;
 // A relay that fails a recipient is avoided for it, at first briefly, because a direct copy may saturate the link.
 constexpr Nanoseconds kMinRetryIntervalNs = 10 * kMillisecond;
 constexpr Nanoseconds kMaxRetryIntervalNs = 10 * kSecond;
 constexpr int kResponseHeartbeatCount = 2;
 constexpr int kWriteDelayGainDivisor = 16;
-
-// Returns the next period of a backoff. It grows if the cause has recurred soon after the last one's end.
-Nanoseconds get_backoff_ns(Nanoseconds last_ns, bool is_persistent, Nanoseconds min_ns, Nanoseconds max_ns) {
-  return std::clamp(is_persistent ? 4 * last_ns : 0, min_ns, max_ns);
-}
 
 }  // namespace
 
@@ -53,13 +45,7 @@ void RelayPlanner::record_response(const Peer& peer, AppendStatus status) {
     route.sample_index.reset();
   }
   detect_relay_failure(peer, status);
-  if (route.relay != nullptr || !has_queue(peer)) {
-    route.congestion_start_ns = 0;
-  } else if (route.congestion_start_ns == 0) {
-    route.congestion_start_ns = context_.now_ns;
-  } else if (!is_relaying_ && is_link_saturated()) {
-    next_update_ns_ = 0;
-  }
+  track_queue(peer);
 }
 
 // Only responses count, so a recipient that has paused does not blame its relay. A refusal shows that frames arrive.
@@ -81,7 +67,7 @@ void RelayPlanner::detect_relay_failure(const Peer& peer, AppendStatus status) {
   if (now_ns - route.stall_start_ns < timeout_ns) return;
   const bool is_persistent = now_ns - route.failure_ns < 2 * route.retry_interval_ns + 8 * timeout_ns;
   route.retry_interval_ns =
-      get_backoff_ns(route.retry_interval_ns, is_persistent, kMinRetryIntervalNs, kMaxRetryIntervalNs);
+      std::clamp(is_persistent ? 4 * route.retry_interval_ns : 0, kMinRetryIntervalNs, kMaxRetryIntervalNs);
   route.failure_ns = now_ns;
   route.relay_retry_ns[context_.peers.get_slot_index(*route.relay)] = now_ns + route.retry_interval_ns;
   route.stall_start_ns = next_update_ns_ = 0;
@@ -98,12 +84,28 @@ bool RelayPlanner::is_responding(const Peer& peer) const {
          !progress.is_fetching;
 }
 
-bool RelayPlanner::has_queue(const Peer& peer) const {
-  const Progress& progress = get_progress(peer);
+std::size_t RelayPlanner::get_bytes_after(Index index) const {
   const EntryRing& ring = context_.log.get_ring();
-  return progress.pacer.get_queue_delay_ns() > kMinQueueDelayNs + progress.pacer.get_min_round_trip_ns() / 4 &&
-         (progress.received_index < context_.log.get_base_index() ||
-          ring.get_bytes_after(progress.received_index) >= std::min(kMinQueueBytes, ring.get_capacity_bytes() / 16));
+  return index < context_.log.get_base_index() ? ring.get_capacity_bytes() : ring.get_bytes_after(index);
+}
+
+// A link with spare capacity soon drains the queue that a stall or a burst has left.
+void RelayPlanner::track_queue(const Peer& peer) {
+  Route& route = get_route(peer);
+  const Progress& progress = get_progress(peer);
+  const bool has_delay =
+      route.relay == nullptr &&
+      progress.pacer.get_queue_delay_ns() > kMinQueueDelayNs + progress.pacer.get_min_round_trip_ns() / 4;
+  const std::size_t backlog_bytes = has_delay ? get_bytes_after(progress.received_index) : 0;
+  if (backlog_bytes < std::min(kMinQueueBytes, context_.log.get_ring().get_capacity_bytes() / 16)) {
+    route.congestion_start_ns = 0;
+  } else if (route.congestion_start_ns == 0 || 2 * backlog_bytes < route.max_backlog_bytes) {
+    route.congestion_start_ns = context_.now_ns;
+    route.max_backlog_bytes = backlog_bytes;
+  } else {
+    route.max_backlog_bytes = std::max(route.max_backlog_bytes, backlog_bytes);
+    if (!is_relaying() && is_link_saturated()) next_update_ns_ = 0;
+  }
 }
 
 // A queue that all followers have is the leader's.
@@ -121,20 +123,19 @@ bool RelayPlanner::is_link_saturated() const {
 
 void RelayPlanner::update_mode() {
   if (context_.options.replication_mode != ReplicationMode::kAuto) return;
-  const Nanoseconds now_ns = context_.now_ns;
-  if (!is_link_saturated()) {
-    if (!is_relaying_ || now_ns < relay_end_ns_) return;
-    is_relaying_ = false;
+  RelaySchedule::Sample sample{context_.now_ns, is_link_saturated(),
+                               get_bytes_after(std::exchange(sampled_index_, context_.log.get_last_index()))};
+  for (const Peer* peer : context_.peers.get_others())
+    sample.round_trip_ns = std::max(sample.round_trip_ns, get_progress(*peer).pacer.get_min_round_trip_ns());
+  const bool was_relaying = is_relaying();
+  schedule_.record_sample(sample);
+  // The shorter periods can be frequent.
+  if (is_relaying() == was_relaying || schedule_.get_duration_ns() < kSecond) return;
+  if (was_relaying) {
     log_message(LogLevel::kInfo, "replica {} sends to every follower itself again", context_.options.id);
-  } else if (is_relaying_) {
-    relay_end_ns_ = std::max(relay_end_ns_, now_ns + kMinRelayDurationNs);
   } else {
-    const bool is_persistent = relay_end_ns_ != 0 && now_ns < relay_end_ns_ + kMinRelayDurationNs;
-    relay_duration_ns_ = get_backoff_ns(relay_duration_ns_, is_persistent, kMinRelayDurationNs, kMaxRelayDurationNs);
-    relay_end_ns_ = now_ns + relay_duration_ns_;
-    is_relaying_ = true;
-    log_message(LogLevel::kInfo, "replica {} asks followers to relay for at least {} s, because its link is saturated",
-                context_.options.id, relay_duration_ns_ / kSecond);
+    log_message(LogLevel::kInfo, "replica {} asks followers to relay for {} s, because its link is saturated",
+                context_.options.id, schedule_.get_duration_ns() / kSecond);
   }
 }
 
@@ -142,7 +143,7 @@ void RelayPlanner::update_mode() {
 void RelayPlanner::update_routes() {
   next_update_ns_ = context_.now_ns + context_.options.heartbeat_interval_ns;
   update_mode();
-  const PerPeer<bool> is_in_quorum = is_relaying_ ? select_fastest_quorum() : PerPeer<bool>{};
+  const PerPeer<bool> is_in_quorum = is_relaying() ? select_fastest_quorum() : PerPeer<bool>{};
   PerPeer<int> recipient_counts{};
   for (const Peer* peer : context_.peers.get_others()) {
     const Peer* relay = select_relay(*peer, is_in_quorum, recipient_counts);

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "raft/raft_context.h"
+#include "raft/relay_schedule.h"
 
 namespace flatlog {
 
@@ -15,7 +16,9 @@ class RelayPlanner {
   RelayPlanner(const RaftContext& context, const PerPeer<Progress>& progress)
       : context_(context), progress_(progress) {}
 
-  [[nodiscard]] bool is_relaying() const { return is_relaying_; }
+  [[nodiscard]] bool is_relaying() const {
+    return context_.options.replication_mode == ReplicationMode::kRelayed || schedule_.is_relaying();
+  }
   // Returns null if the leader sends to `peer` itself. A relay has no relay.
   [[nodiscard]] const Peer* get_relay(const Peer& peer) const { return get_route(peer).relay; }
 
@@ -38,7 +41,8 @@ class RelayPlanner {
     Nanoseconds sample_start_ns = 0;
     Nanoseconds write_delay_ns = 0;
 
-    Nanoseconds congestion_start_ns = 0;  // 0 unless its latest responses show a queue.
+    Nanoseconds congestion_start_ns = 0;  // 0 unless its latest responses show a queue that is not draining.
+    std::size_t max_backlog_bytes = 0;    // Since then.
     Index received_index = 0;
     Nanoseconds stall_start_ns =
         0;  // Of its successive responses that lack relayed entries and show no progress, or 0.
@@ -51,7 +55,9 @@ class RelayPlanner {
   Route& get_route(const Peer& peer) { return routes_[context_.peers.get_slot_index(peer)]; }
   [[nodiscard]] const Progress& get_progress(const Peer& peer) const;
   [[nodiscard]] bool is_responding(const Peer& peer) const;
-  [[nodiscard]] bool has_queue(const Peer& peer) const;
+  // Returns the size of the entries above `index`, or that of the ring if it lacks some.
+  [[nodiscard]] std::size_t get_bytes_after(Index index) const;
+  void track_queue(const Peer& peer);
   [[nodiscard]] bool is_link_saturated() const;
   [[nodiscard]] Nanoseconds get_rank_delay_ns(const Peer& peer) const;
   void detect_relay_failure(const Peer& peer, AppendStatus status);
@@ -65,10 +71,9 @@ class RelayPlanner {
   const RaftContext& context_;
   const PerPeer<Progress>& progress_;
   PerPeer<Route> routes_{};
-  bool is_relaying_ = context_.options.replication_mode == ReplicationMode::kRelayed;
+  RelaySchedule schedule_;
+  Index sampled_index_ = 0;  // The last index at the schedule's last sample.
   Nanoseconds next_update_ns_ = 0;
-  Nanoseconds relay_duration_ns_ = 0;
-  Nanoseconds relay_end_ns_ = 0;
 };
 
 }  // namespace flatlog

@@ -180,5 +180,24 @@ TEST_F(RelayScenario, AutomaticModeRelaysOnlyWhileTheLinkIsSaturated) {
   expect_one_leader_and_current_followers();
 }
 
+TEST_F(RelayScenario, AutomaticModeEndsSoonAfterJitterOrABulkLoad) {
+  start_observed_cluster(get_options(ReplicationMode::kAuto));
+  const auto offer_8_mb_per_s = [&](Nanoseconds duration_ns) { offer_load(duration_ns, 500 * kMicrosecond, 3936); };
+  offer_8_mb_per_s(50 * kMillisecond);
+  get_network().set_host_rate(1, 24'000'000);
+  offer_8_mb_per_s(30 * kMillisecond);
+  ASSERT_EQ(list_direct_followers().size(), 2);
+  get_network().set_host_rate(1, 1'000'000'000);
+  offer_8_mb_per_s(200 * kMillisecond);
+  EXPECT_EQ(list_direct_followers().size(), 4);
+
+  get_network().set_host_rate(1, 24'000'000);
+  offer_8_mb_per_s(300 * kMillisecond);
+  ASSERT_EQ(list_direct_followers().size(), 2);
+  offer_load(250 * kMillisecond);
+  EXPECT_EQ(list_direct_followers().size(), 4);
+  expect_one_leader_and_current_followers();
+}
+
 }  // namespace
 }  // namespace flatlog
