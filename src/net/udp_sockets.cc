@@ -80,6 +80,23 @@ bool has_segments(const Datagram& datagram) {
   return datagram.segment_size_bytes != 0 && datagram.segment_size_bytes < datagram.bytes.size();
 }
 
+// The calls for one datagram copy fewer arguments, and lower a request's median by 3 us. See journal/latency-budget.md.
+std::size_t receive_messages(int socket, std::span<mmsghdr> messages) {
+  if (messages.size() != 1) return std::max(recvmmsg(socket, messages.data(), messages.size(), 0, nullptr), 0);
+  const ssize_t size_bytes = recvmsg(socket, &messages.front().msg_hdr, 0);
+  messages.front().msg_len = size_bytes;
+  return size_bytes < 0 ? 0 : 1;
+}
+
+// Returns what sendmmsg does.
+int send_messages(int socket, std::span<mmsghdr> messages) {
+  const msghdr& first = messages.front().msg_hdr;
+  if (messages.size() != 1 || first.msg_controllen != 0) return sendmmsg(socket, messages.data(), messages.size(), 0);
+  const ssize_t size_bytes = sendto(socket, first.msg_iov->iov_base, first.msg_iov->iov_len, 0,
+                                    static_cast<const sockaddr*>(first.msg_name), first.msg_namelen);
+  return size_bytes < 0 ? -1 : 1;
+}
+
 }  // namespace
 
 IpEndpoint convert_to_endpoint(const sockaddr& address) {
@@ -173,8 +190,7 @@ std::size_t UdpSockets::receive_datagrams(std::size_t socket_index, std::span<Da
                                .msg_control = &controls[index],
                                .msg_controllen = sizeof(ReceiveControlBuffer)};
   }
-  const std::size_t count =
-      std::max(recvmmsg(sockets_[socket_index].get(), messages.data(), datagrams.size(), 0, nullptr), 0);
+  const std::size_t count = receive_messages(sockets_[socket_index].get(), std::span(messages).first(datagrams.size()));
   for (std::size_t index = 0; index < count; ++index) {
     mmsghdr& message = messages[index];
     Datagram& datagram = datagrams[index];
@@ -210,7 +226,7 @@ void UdpSockets::send_datagrams(std::size_t socket_index, std::span<const Datagr
   }
   // sendmmsg stops at the first datagram that fails, and reports the cause only if it is the first of the call.
   for (std::size_t index = 0; index < datagrams.size();) {
-    const int count = sendmmsg(sockets_[socket_index].get(), &messages[index], datagrams.size() - index, 0);
+    const int count = send_messages(sockets_[socket_index].get(), std::span(messages).subspan(index, datagrams.size() - index));
     // The device lacks checksum offload, or the route's MTU has fallen below the segment size.
     const bool is_refused = count < 0 && (errno == EIO || errno == EINVAL || errno == EMSGSIZE);
     if (is_refused && has_segments(datagrams[index])) send_segments(socket_index, datagrams[index]);
