@@ -11,6 +11,8 @@ namespace {
 
 // Without an unfinished request, a loop has only leader notices, dials and keep-alives to handle.
 constexpr Nanoseconds kIdlePollIntervalNs = kMillisecond;
+// Far below the shortest retransmission timeout.
+constexpr Nanoseconds kMaxFirstPollDelayNs = 100 * kMicrosecond;
 // A batch with more requests per session would save few writes, and leave the cache before its replies arrive.
 constexpr std::size_t kBatchSizePerSession = 32;
 constexpr std::size_t kMinBatchSize = 256;
@@ -75,6 +77,9 @@ Nanoseconds GatewayGroup::run_step(std::size_t thread_index, Nanoseconds max_wai
     sent_count = send_due_requests(now_ns);
   }
   if (now_ns >= next_reconnect_ns_) reconnect_session_if_due(now_ns);
+  // Polls for a reply that cannot have arrived yet would only delay the thread's other groups.
+  if (max_wait_ns == 0 && sent_count == 1 && unfinished_count_ == 1 && min_response_time_ns_ != kEndOfTime)
+    return std::min(get_next_due_time_ns(), now_ns + std::min(min_response_time_ns_, kMaxFirstPollDelayNs));
   receive_replies(
       sent_count,
       max_wait_ns == 0 ? 0 : std::clamp<Nanoseconds>(get_next_due_time_ns() - read_monotonic_ns(), 0, max_wait_ns));
@@ -195,6 +200,9 @@ void GatewayGroup::submit_request(const BatchedRequest& request, const PreparedR
 void GatewayGroup::finish_request(const Completion& completion, Nanoseconds now_ns) {
   RequestSlot& slot = requests_.get_slot(completion.token);
   slot.record_completion(completion, now_ns, factory_);
+  // A step of the wall clock can falsify the kernel's timestamp.
+  if (completion.status == Status::kOk && completion.arrival_time_ns > slot.sample.send_time_ns)
+    min_response_time_ns_ = std::min(min_response_time_ns_, completion.arrival_time_ns - slot.sample.send_time_ns);
   Nanoseconds& reconnection_end_ns = sessions_[slot.session_index].reconnection_end_ns;
   slot.sample.is_reconnecting = slot.sample.send_time_ns < reconnection_end_ns;
   if (reconnection_end_ns == kEndOfTime) reconnection_end_ns = now_ns;

@@ -62,6 +62,7 @@ class alignas(2 * kCacheLineBytes) GatewayGroup {
   std::optional<DueRequest> next_due_;         // Empty after the last request was sent.
   const PreparedRequest* prepared_ = nullptr;  // For next_due_; null while the ring is full.
   std::size_t unfinished_count_ = 0;
+  Nanoseconds min_response_time_ns_ = kEndOfTime;  // From a send to the arrival of its reply.
   Nanoseconds next_reconnect_ns_ = 0;
   BatchedRequest prepared_request_;
   std::uint8_t thread_index_ = 0;
