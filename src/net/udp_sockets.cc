@@ -226,7 +226,8 @@ void UdpSockets::send_datagrams(std::size_t socket_index, std::span<const Datagr
   }
   // sendmmsg stops at the first datagram that fails, and reports the cause only if it is the first of the call.
   for (std::size_t index = 0; index < datagrams.size();) {
-    const int count = send_messages(sockets_[socket_index].get(), std::span(messages).subspan(index, datagrams.size() - index));
+    const int count =
+        send_messages(sockets_[socket_index].get(), std::span(messages).subspan(index, datagrams.size() - index));
     // The device lacks checksum offload, or the route's MTU has fallen below the segment size.
     const bool is_refused = count < 0 && (errno == EIO || errno == EINVAL || errno == EMSGSIZE);
     if (is_refused && has_segments(datagrams[index])) send_segments(socket_index, datagrams[index]);

@@ -93,9 +93,8 @@ std::size_t RelayPlanner::get_bytes_after(Index index) const {
 void RelayPlanner::track_queue(const Peer& peer) {
   Route& route = get_route(peer);
   const Progress& progress = get_progress(peer);
-  const bool has_delay =
-      route.relay == nullptr &&
-      progress.pacer.get_queue_delay_ns() > kMinQueueDelayNs + progress.pacer.get_min_round_trip_ns() / 4;
+  const bool has_delay = route.relay == nullptr && progress.pacer.get_queue_delay_ns() >
+                                                       kMinQueueDelayNs + progress.pacer.get_min_round_trip_ns() / 4;
   const std::size_t backlog_bytes = has_delay ? get_bytes_after(progress.received_index) : 0;
   if (backlog_bytes < std::min(kMinQueueBytes, context_.log.get_ring().get_capacity_bytes() / 16)) {
     route.congestion_start_ns = 0;
