@@ -4,18 +4,24 @@ import flatlog.Completion;
 import flatlog.EventLoop;
 import flatlog.FlatlogException;
 import flatlog.LedgerEncoder;
+import flatlog.LedgerResult;
 import flatlog.Operation;
 import flatlog.Reason;
 import flatlog.ResultCode;
 import flatlog.Status;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 
 /**
- * The Java part of scripts/benchmark_clients.sh. Usage: ClientBenchmark CLUSTER_TOML loop|threads RATE
+ * The Java part of scripts/benchmark_clients.sh.
+ * Usage: ClientBenchmark CLUSTER_TOML {loop RATE | threads RATE | closed THREAD_COUNT}
  *
  * <p>A command's token is its number, which determines its due time.
  */
@@ -41,8 +47,51 @@ public final class ClientBenchmark {
 
   public static void main(String[] arguments) throws Exception {
     Path configPath = Path.of(arguments[0]);
-    int rate = Integer.parseInt(arguments[2]);
-    (arguments[1].equals("loop") ? runLoop(configPath, rate) : runThreads(configPath, rate)).printReport();
+    int count = Integer.parseInt(arguments[2]);
+    switch (arguments[1]) {
+      case "loop" -> runLoop(configPath, count).printReport();
+      case "threads" -> runThreads(configPath, count).printReport();
+      default -> runClosedLoop(configPath, count);
+    }
+  }
+
+  private static void runClosedLoop(Path configPath, int threadCount) throws Exception {
+    try (Client client = Client.open(configPath)) {
+      long startNanos = System.nanoTime() + WARMUP_SECONDS * 1_000_000_000L;
+      AtomicLong failureCount = new AtomicLong();
+      List<FutureTask<LongStream>> tasks = new ArrayList<>();
+      for (int i = 0; i < threadCount; i++) {
+        long accountId = startNanos + i;
+        tasks.add(new FutureTask<>(() -> executeDeposits(client, accountId, startNanos, failureCount)));
+        new Thread(tasks.get(i)).start();
+      }
+      LongStream.Builder latenciesNanos = LongStream.builder();
+      for (FutureTask<LongStream> task : tasks) {
+        task.get().forEach(latenciesNanos);
+      }
+      printLatencies(latenciesNanos.build(), failureCount.get());
+    }
+  }
+
+  /** Makes one blocking call at a time, checks each balance of the new account, and returns the latencies. */
+  private static LongStream executeDeposits(Client client, long accountId, long startNanos, AtomicLong failureCount)
+      throws InterruptedException {
+    byte[] command = new byte[64];
+    new LedgerEncoder().encode(command, Operation.DEPOSIT, accountId, 1, 0);
+    LongStream.Builder latenciesNanos = LongStream.builder();
+    long balance = 0;
+    for (long submitNanos; (submitNanos = System.nanoTime()) - startNanos < MEASURED_SECONDS * 1_000_000_000L; ) {
+      try {
+        if (LedgerResult.decode(client.executeCommand(command).getResult()).available() != ++balance) {
+          failureCount.incrementAndGet();
+        } else if (submitNanos >= startNanos) {
+          latenciesNanos.add(System.nanoTime() - submitNanos);
+        }
+      } catch (FlatlogException exception) {
+        failureCount.incrementAndGet();
+      }
+    }
+    return latenciesNanos.build();
   }
 
   private static ClientBenchmark runLoop(Path configPath, int rate) throws FlatlogException {
@@ -101,8 +150,13 @@ public final class ClientBenchmark {
   }
 
   private void printReport() {
-    long[] measured = Arrays.stream(latenciesNanos).skip(rate * WARMUP_SECONDS).sorted().toArray();
-    System.out.printf("p50_us=%d p99_us=%d max_us=%d failures=%d%n", measured[measured.length / 2] / 1000,
-        measured[measured.length / 100 * 99] / 1000, measured[measured.length - 1] / 1000, failureCount.get());
+    printLatencies(Arrays.stream(latenciesNanos).skip(rate * WARMUP_SECONDS), failureCount.get());
+  }
+
+  private static void printLatencies(LongStream latenciesNanos, long failureCount) {
+    long[] sorted = latenciesNanos.sorted().toArray();
+    System.out.printf("commands_per_s=%d p50_us=%d p99_us=%d max_us=%d failures=%d%n",
+        sorted.length / MEASURED_SECONDS, sorted[sorted.length / 2] / 1000, sorted[sorted.length / 100 * 99] / 1000,
+        sorted[sorted.length - 1] / 1000, failureCount);
   }
 }

@@ -1,4 +1,5 @@
-// The Go part of scripts/benchmark_clients.sh. Usage: benchmark CLUSTER_TOML loop|threads RATE
+// The Go part of scripts/benchmark_clients.sh.
+// Usage: benchmark CLUSTER_TOML {loop RATE | threads RATE | closed GOROUTINE_COUNT}
 package main
 
 import (
@@ -8,6 +9,7 @@ import (
 	"os"
 	"sort"
 	"strconv"
+	"sync"
 	"time"
 
 	"flatlog.internal/flatlog.git/clients/go/flatlog"
@@ -64,10 +66,14 @@ func (r *openLoopRun) recordCompletion(token int, completion *flatlog.Completion
 }
 
 func (r *openLoopRun) printReport() {
-	measured := r.latencies[r.rate*warmupSeconds:]
-	sort.Slice(measured, func(i, j int) bool { return measured[i] < measured[j] })
-	fmt.Printf("p50_us=%d p99_us=%d max_us=%d failures=%d\n", measured[len(measured)/2].Microseconds(),
-		measured[len(measured)*99/100].Microseconds(), measured[len(measured)-1].Microseconds(), r.failureCount)
+	printLatencies(r.latencies[r.rate*warmupSeconds:], r.failureCount)
+}
+
+func printLatencies(latencies []time.Duration, failureCount int) {
+	sort.Slice(latencies, func(i, j int) bool { return latencies[i] < latencies[j] })
+	fmt.Printf("commands_per_s=%d p50_us=%d p99_us=%d max_us=%d failures=%d\n", len(latencies)/measuredSeconds,
+		latencies[len(latencies)/2].Microseconds(), latencies[len(latencies)*99/100].Microseconds(),
+		latencies[len(latencies)-1].Microseconds(), failureCount)
 }
 
 func runLoop(configPath string, rate int) {
@@ -104,6 +110,50 @@ func runThreads(configPath string, rate int) {
 	run.printReport()
 }
 
+// executeDeposits makes one blocking call at a time, and checks each balance of the new account accountID.
+func executeDeposits(client *flatlog.Client, accountID uint64, start time.Time) (latencies []time.Duration, failureCount int) {
+	var command [64]byte
+	flatlog.Request{Operation: flatlog.OperationDeposit, AccountID: accountID, Amount: 1}.Append(command[:0])
+	balance := uint64(0)
+	for submitTime := time.Since(start); submitTime < measuredSeconds*time.Second; {
+		completion, err := client.ExecuteCommand(context.Background(), command[:])
+		completionTime := time.Since(start)
+		if err == nil {
+			balance++
+		}
+		if result, err := flatlog.DecodeResult(completion.Result()); err != nil || result.Available != balance {
+			failureCount++
+		} else if submitTime >= 0 {
+			latencies = append(latencies, completionTime-submitTime)
+		}
+		submitTime = completionTime
+	}
+	return latencies, failureCount
+}
+
+func runClosedLoop(configPath string, goroutineCount int) {
+	client := requireValue(flatlog.Open(configPath, options))
+	defer client.Close()
+	start := time.Now().Add(warmupSeconds * time.Second)
+	var allLatencies []time.Duration
+	var totalFailureCount int
+	var lock sync.Mutex
+	var group sync.WaitGroup
+	for i := 0; i < goroutineCount; i++ {
+		group.Add(1)
+		go func(accountID uint64) {
+			defer group.Done()
+			latencies, failureCount := executeDeposits(client, accountID, start)
+			lock.Lock()
+			defer lock.Unlock()
+			allLatencies = append(allLatencies, latencies...)
+			totalFailureCount += failureCount
+		}(uint64(start.UnixNano()) + uint64(i))
+	}
+	group.Wait()
+	printLatencies(allLatencies, totalFailureCount)
+}
+
 func requireValue[T any](value T, err error) T {
 	if err != nil {
 		log.Fatal(err)
@@ -112,6 +162,6 @@ func requireValue[T any](value T, err error) T {
 }
 
 func main() {
-	run := map[string]func(string, int){"loop": runLoop, "threads": runThreads}[os.Args[2]]
+	run := map[string]func(string, int){"loop": runLoop, "threads": runThreads, "closed": runClosedLoop}[os.Args[2]]
 	run(os.Args[1], requireValue(strconv.Atoi(os.Args[3])))
 }
