@@ -126,6 +126,8 @@ class EventLoop {
                                                   const RequestOptions& options = {}) = 0;
   // Sends the requests that were submitted with defers_send.
   virtual void flush_requests() = 0;
+  // Finishes the session's unfinished requests as their timeouts would. The next poll returns the completions.
+  virtual void expire_requests(SessionHandle session) = 0;
 
   // Does a bounded amount of work, and waits up to `timeout_ns` for a completion. The result is valid
   // until the next poll; the caller may submit while it iterates.

@@ -34,6 +34,21 @@ typedef struct flatlog_error {
   char message[2036];  // NUL-terminated.
 } flatlog_error;
 
+// Diagnostic messages, such as the reason why a renewed certificate is not used
+
+enum flatlog_log_level { FLATLOG_LOG_INFO = 0, FLATLOG_LOG_WARNING = 1, FLATLOG_LOG_ERROR = 2 };
+
+typedef struct flatlog_log_message {
+  uint32_t level;
+  char text[1020];  // NUL-terminated.
+} flatlog_log_message;
+
+// From now on the library queues its messages instead of writing them to standard error. It drops those beyond 64.
+void flatlog_capture_log_messages(void);
+
+// Removes a message from that queue. Returns false if there is none. Thread-safe.
+bool flatlog_take_log_message(flatlog_log_message* message);
+
 // Commands and queries
 
 // FLATLOG_STATUS_OK: applied exactly once. FLATLOG_STATUS_OUTCOME_UNKNOWN: applied at most once, possibly later.
@@ -60,6 +75,8 @@ enum flatlog_reason {
 // Returned by flatlog_client_submit and flatlog_client_poll after flatlog_client_shut_down.
 enum { FLATLOG_SHUT_DOWN = -1 };
 
+// With neither of the last two flags, a request is sent at once, unless it follows several others at intervals below
+// 10 us. Such requests share a write, which a later call or a thread of the library makes within about 200 us.
 enum flatlog_submit_flag {
   FLATLOG_SUBMIT_QUERY = 1,     // A linearizable read instead of a command.
   FLATLOG_SUBMIT_DEFERRED = 2,  // Send at the next poll or undeferred submit, in one write with other requests.
@@ -70,11 +87,21 @@ enum flatlog_submit_flag {
 // One session. Any number of threads may submit while one thread polls. In a forked child it is shut down.
 typedef struct flatlog_client flatlog_client;
 
+enum flatlog_client_flag {
+  // flatlog_client_open does not block. The first request connects, and the first command registers the session.
+  FLATLOG_CLIENT_LAZY = 1,
+  // Keep no idle session connection to the followers. A failover then needs a handshake.
+  FLATLOG_CLIENT_NO_STANDBY = 2,
+  // While no thread polls, a thread of the library sends the keep-alives and follows the leader, 20 times per second.
+  FLATLOG_CLIENT_BACKGROUND_POLL = 4,
+};
+
 typedef struct flatlog_client_options {
   const char* certificate_name;  // With TLS, NAME.pem and NAME.key in the TLS directory. Default "client".
   int64_t connect_timeout_ns;    // Default 5 s.
   uint32_t window_size;          // From the oldest unfinished command to the newest. Default 256, at most 16,384.
-  uint32_t reserved[11];
+  uint32_t flags;                // Of flatlog_client_flag.
+  uint32_t reserved[10];
 } flatlog_client_options;
 
 typedef struct flatlog_completion {
@@ -97,6 +124,15 @@ flatlog_client* flatlog_client_open(const char* config_path, const flatlog_clien
 // the result is another flatlog_reason or FLATLOG_SHUT_DOWN.
 int32_t flatlog_client_submit(flatlog_client* client, const void* payload, size_t size_bytes, uint64_t token,
                               int64_t timeout_ns, uint32_t flags);
+
+// Submits up to `count` requests in one write, for callers to whom each call is expensive. Request i consists of the
+// bytes of `payloads` from offsets[i] to offsets[i + 1], and has the token first_token + i. It stops at the first
+// request that flatlog_client_submit would refuse, and returns that result. It stores the number of accepted requests.
+int32_t flatlog_client_submit_batch(flatlog_client* client, const void* payloads, const uint64_t* offsets, size_t count,
+                                    uint64_t first_token, int64_t timeout_ns, uint32_t flags, size_t* accepted_count);
+
+// Finishes every unfinished request as its timeout would. The next polls return the completions.
+void flatlog_client_expire_requests(flatlog_client* client);
 
 // Stores up to `capacity` completions and returns their count, which is 0 after `timeout_ns` or a signal. Returns
 // FLATLOG_SHUT_DOWN once the client is shut down and every completion was returned. It does not allocate. Retries,

@@ -27,6 +27,7 @@ flatlog_client* flatlog_client_open(const char* config_path, const flatlog_clien
       flatlog::throw_error("connect_timeout_ns={} is negative", values.connect_timeout_ns);
     }
     auto client = std::make_unique<flatlog_client>(config_path, values);
+    if ((values.flags & FLATLOG_CLIENT_LAZY) != 0) return client.release();
     if (client->wait_until_ready(values.connect_timeout_ns == 0 ? flatlog::kDefaultRequestTimeoutNs
                                                                 : values.connect_timeout_ns)) {
       return client.release();
@@ -41,7 +42,19 @@ flatlog_client* flatlog_client_open(const char* config_path, const flatlog_clien
 int32_t flatlog_client_submit(flatlog_client* client, const void* payload, size_t size_bytes, uint64_t token,
                               int64_t timeout_ns, uint32_t flags) {
   if (client->is_disabled()) return FLATLOG_SHUT_DOWN;
-  return client->submit_request({static_cast<const std::byte*>(payload), size_bytes}, token, timeout_ns, flags);
+  return client->submit_request({{static_cast<const std::byte*>(payload), size_bytes}, token, timeout_ns, flags});
+}
+
+int32_t flatlog_client_submit_batch(flatlog_client* client, const void* payloads, const uint64_t* offsets, size_t count,
+                                    uint64_t first_token, int64_t timeout_ns, uint32_t flags, size_t* accepted_count) {
+  *accepted_count = 0;
+  if (client->is_disabled()) return FLATLOG_SHUT_DOWN;
+  return client->submit_batch(static_cast<const std::byte*>(payloads), {offsets, count + 1}, first_token, timeout_ns,
+                              flags, *accepted_count);
+}
+
+void flatlog_client_expire_requests(flatlog_client* client) {
+  if (!client->is_disabled()) client->expire_requests();
 }
 
 int32_t flatlog_client_poll(flatlog_client* client, flatlog_completion* completions, size_t capacity,

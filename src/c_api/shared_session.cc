@@ -4,11 +4,14 @@
 
 #include <algorithm>
 #include <cstring>
+#include <optional>
 #include <utility>
 
 #include "base/units.h"
 #include "c_api/errors.h"
+#include "flatlog/state_machine.h"
 #include "os/linux_clock.h"
+#include "tls/openssl_cleanup.h"
 
 namespace flatlog {
 namespace {
@@ -19,7 +22,10 @@ constexpr Nanoseconds kCloseTimeoutNs = 250 * kMillisecond;
 constexpr Nanoseconds kMaxSleepNs = 100 * kMillisecond;
 constexpr Nanoseconds kTimerToleranceNs = 50 * kMicrosecond;
 constexpr Nanoseconds kMinWriteIntervalNs = 10 * kMicrosecond;
-constexpr Nanoseconds kMaxSpinNs = 20 * kMicrosecond;
+constexpr std::size_t kMaxBurstWriteCount = 3;  // The first submits of a burst have their own writes.
+constexpr Nanoseconds kFlushTimerIntervalNs = 100 * kMicrosecond;
+constexpr Nanoseconds kBackgroundPollIntervalNs = 50 * kMillisecond;
+constexpr std::size_t kSubmissionQueueBytes = 64 * kKibibyte;
 // A full window of the largest ledger commands fits in the pool.
 constexpr std::size_t kPoolBytesPerRequest = 512;
 
@@ -30,7 +36,19 @@ std::uint32_t get_window_size(const flatlog_client_options& options) {
 EventLoopOptions make_loop_options(const flatlog_client_options& options) {
   // Commands and queries have separate windows. open_session refuses a window_size above the maximum.
   const std::size_t max_requests = 2 * std::size_t{std::min(get_window_size(options), kMaxWindowSize)};
-  return {.max_requests = max_requests, .payload_pool_bytes = std::max(max_requests * kPoolBytesPerRequest, kMebibyte)};
+  return {.max_requests = max_requests,
+          .payload_pool_bytes = std::max(max_requests * kPoolBytesPerRequest, kMebibyte),
+          .uses_standby_connections = (options.flags & FLATLOG_CLIENT_NO_STANDBY) == 0};
+}
+
+flatlog_completion convert_completion(const Completion& source) {
+  flatlog_completion completion{.token = source.token,
+                                .index = source.index,
+                                .status = static_cast<std::uint8_t>(source.status),
+                                .reason = static_cast<std::uint8_t>(source.reason),
+                                .result_size_bytes = static_cast<std::uint16_t>(source.result_size_bytes)};
+  std::memcpy(completion.result, source.result.data(), sizeof(completion.result));
+  return completion;
 }
 
 }  // namespace
@@ -39,10 +57,21 @@ SharedSession::SharedSession(const std::filesystem::path& config_path, const fla
     : client_(config_path,
               options.certificate_name == nullptr ? ClientOptions{} : ClientOptions{options.certificate_name}),
       loop_(client_.create_event_loop(make_loop_options(options))),
-      session_(loop_->open_session({.window_size = get_window_size(options)})),
-      wait_descriptor_(loop_->get_wait_descriptor()) {}
+      session_(loop_->open_session(
+          {.window_size = get_window_size(options), .registers_on_open = (options.flags & FLATLOG_CLIENT_LAZY) == 0})),
+      window_size_(get_window_size(options)),
+      wait_descriptor_(loop_->get_wait_descriptor()),
+      polls_in_background_((options.flags & FLATLOG_CLIENT_BACKGROUND_POLL) != 0),
+      submissions_(kSubmissionQueueBytes),
+      is_connecting_allowed_((options.flags & FLATLOG_CLIENT_LAZY) == 0),
+      background_task_([this] { return run_background_work(); }) {
+  const Lock lock(*this);
+  // The queue's limit lags by one drain, so it can take two windows of submissions that are all refused.
+  refusals_.reserve(2 * window_size_);
+}
 
 bool SharedSession::wait_until_ready(Nanoseconds timeout_ns) {
+  const Lock lock(*this);
   for (; timeout_ns > 0 && !loop_->get_cluster_state().is_rejected; timeout_ns -= kRejectionCheckIntervalNs) {
     // A missing standby connection is no reason to wait longer.
     loop_->wait_until_ready(std::min(timeout_ns, kRejectionCheckIntervalNs));
@@ -51,62 +80,69 @@ bool SharedSession::wait_until_ready(Nanoseconds timeout_ns) {
   return false;
 }
 
-std::int32_t SharedSession::submit_request(Bytes payload, std::uint64_t token, Nanoseconds timeout_ns,
-                                           std::uint32_t flags) {
-  const std::unique_lock lock = acquire_mutex();
+std::int32_t SharedSession::submit_request(const Submission& submission) {
+  std::unique_lock attempt = try_acquire_mutex();
+  if (!attempt && submission.payload.size() <= kMaxCommandBytes && submissions_.try_push(submission)) {
+    serve_submissions();
+    return FLATLOG_REASON_NONE;
+  }
+  const Lock lock(*this, attempt ? std::move(attempt) : acquire_mutex());
   if (is_shut_down_) return FLATLOG_SHUT_DOWN;
+  const Reason reason = pass_to_loop(submission);
+  schedule_write(submission.flags);
+  return static_cast<std::int32_t>(reason);
+}
 
-  const RequestOptions options{
-      .token = token, .timeout_ns = timeout_ns == 0 ? kDefaultRequestTimeoutNs : timeout_ns, .defers_send = true};
-  const SubmitResult result = (flags & FLATLOG_SUBMIT_QUERY) != 0 ? loop_->submit_query(session_, payload, options)
-                                                                  : loop_->submit_command(session_, payload, options);
-  if (result.is_accepted()) ++unfinished_count_;
+std::int32_t SharedSession::submit_batch(const std::byte* payloads, std::span<const std::uint64_t> offsets,
+                                         std::uint64_t first_token, Nanoseconds timeout_ns, std::uint32_t flags,
+                                         std::size_t& accepted_count) {
+  const Lock lock(*this);
+  if (is_shut_down_) return FLATLOG_SHUT_DOWN;
+  // A command that is sent to a leader whose exit is still unread would have an unknown outcome.
+  if (unfinished_count_ == 0 && !is_poller_waiting_) loop_->wait_until_ready(0);
+  Reason reason = Reason::kNone;
+  for (std::size_t index = 0; index + 1 < offsets.size() && reason == Reason::kNone; ++index) {
+    const Bytes payload(payloads + offsets[index], offsets[index + 1] - offsets[index]);
+    reason = pass_to_loop({payload, first_token + index, timeout_ns, flags});
+    if (reason == Reason::kNone) ++accepted_count;
+  }
+  burst_submit_count_ = 0;
+  schedule_write(flags);
+  return static_cast<std::int32_t>(reason);
+}
 
-  // One write per request would limit a thread to about 120,000 requests/s.
-  const bool is_coalesced =
-      (flags & FLATLOG_SUBMIT_COALESCED) != 0 && read_monotonic_ns() - last_write_time_ns_ < kMinWriteIntervalNs;
-  if (is_coalesced || (flags & FLATLOG_SUBMIT_DEFERRED) != 0) {
-    wake_poller();
-  } else {
-    is_flush_due_ = true;
-  }
-  // Of the threads that contend for the mutex, the last writes for all.
-  if (is_flush_due_ && contender_count_.load() == 0) {
-    is_flush_due_ = false;
-    loop_->flush_requests();
-    last_write_time_ns_ = read_monotonic_ns();
-  }
-  if (wake_time_ns_ != 0 && loop_->get_wait_timeout_ns() < wake_time_ns_ - read_monotonic_ns() - kTimerToleranceNs) {
-    wake_poller();
-  }
-  return static_cast<std::int32_t>(result.reason);
+void SharedSession::expire_requests() {
+  const Lock lock(*this);
+  loop_->expire_requests(session_);
+  wake_poller();
 }
 
 std::int32_t SharedSession::poll_completions(std::span<flatlog_completion> completions, Nanoseconds timeout_ns) {
   const Nanoseconds start_ns = timeout_ns > 0 ? read_monotonic_ns() : 0;
-  std::unique_lock lock = acquire_mutex();
-  for (;;) {
-    if (std::exchange(is_flush_due_, false) || !untaken_.empty()) loop_->flush_requests();
-    if (untaken_.empty()) untaken_ = loop_->poll(0);
-    if (!untaken_.empty()) return take_completions(completions);
-    if (is_shut_down_ && unfinished_count_ == 0) return FLATLOG_SHUT_DOWN;
-    if (timeout_ns <= 0) return 0;
-    const Nanoseconds now_ns = read_monotonic_ns();
-    const Nanoseconds remaining_ns = timeout_ns - (now_ns - start_ns);
-    if (remaining_ns <= 0) return 0;
-
-    const Nanoseconds sleep_ns = std::min({remaining_ns, loop_->get_wait_timeout_ns(), kMaxSleepNs});
-    wake_time_ns_ = now_ns + sleep_ns;
-    lock.unlock();
-    const bool is_interrupted = !sleep_until_readable(sleep_ns);
-    lock = acquire_mutex();
-    wake_time_ns_ = 0;
-    if (is_interrupted) timeout_ns = 0;
+  for (Nanoseconds sleep_ns = 0;;) {
+    {
+      const Lock lock(*this);
+      has_polled_ = true;
+      is_poller_waiting_ = false;
+      wake_time_ns_ = 0;
+      flush_requests();
+      if (untaken_.empty()) untaken_ = loop_->poll(0);
+      if (!untaken_.empty() || !refusals_.empty()) return static_cast<std::int32_t>(take_completions(completions));
+      if (is_shut_down_ && unfinished_count_ == 0) return FLATLOG_SHUT_DOWN;
+      if (timeout_ns <= 0) return 0;
+      const Nanoseconds now_ns = read_monotonic_ns();
+      const Nanoseconds remaining_ns = timeout_ns - (now_ns - start_ns);
+      if (remaining_ns <= 0) return 0;
+      sleep_ns = std::min({remaining_ns, loop_->get_wait_timeout_ns(), kMaxSleepNs});
+      wake_time_ns_ = now_ns + sleep_ns;
+      is_poller_waiting_ = true;
+    }
+    if (!sleep_until_readable(sleep_ns)) timeout_ns = 0;
   }
 }
 
 void SharedSession::describe_cluster(flatlog_error* error) {
-  const std::scoped_lock lock(mutex_);
+  const Lock lock(*this);
   const ClusterState state = loop_->get_cluster_state();
   const char* summary = "no leader is reachable";
   if (state.is_rejected) {
@@ -121,40 +157,147 @@ void SharedSession::describe_cluster(flatlog_error* error) {
 }
 
 void SharedSession::shut_down() {
-  const std::scoped_lock lock(mutex_);
+  const Lock lock(*this);
   is_shut_down_ = true;
-  loop_->flush_requests();
+  submissions_.set_max_count(0);
+  drain_submissions();
+  flush_requests();
   wake_poller();
 }
 
-void SharedSession::close_session() { loop_->close_all_sessions(kCloseTimeoutNs); }
-
-std::int32_t SharedSession::take_completions(std::span<flatlog_completion> completions) {
-  const std::size_t count = std::min(completions.size(), untaken_.size());
-  std::ranges::transform(untaken_.first(count), completions.begin(), [](const Completion& source) {
-    flatlog_completion completion{.token = source.token,
-                                  .index = source.index,
-                                  .status = static_cast<std::uint8_t>(source.status),
-                                  .reason = static_cast<std::uint8_t>(source.reason),
-                                  .result_size_bytes = static_cast<std::uint16_t>(source.result_size_bytes)};
-    std::memcpy(completion.result, source.result.data(), sizeof(completion.result));
-    return completion;
-  });
-  untaken_ = untaken_.subspan(count);
-  unfinished_count_ -= count;
-  return static_cast<std::int32_t>(count);
+void SharedSession::close_session() {
+  const Lock lock(*this);
+  if (is_connecting_allowed_) loop_->close_all_sessions(kCloseTimeoutNs);
 }
 
-// The holder makes a few system calls at most, which is shorter than a sleep and a wake-up.
+// ---- Locking ----
+
+SharedSession::Lock::Lock(SharedSession& session, std::unique_lock<std::mutex> lock)
+    : session_(session), lock_(std::move(lock)) {
+  if (!session_.submissions_.is_empty()) session_.drain_submissions();
+}
+
+SharedSession::Lock::~Lock() {
+  session_.prepare_unlock();
+  lock_.unlock();
+  session_.serve_submissions();
+}
+
 std::unique_lock<std::mutex> SharedSession::acquire_mutex() {
-  std::unique_lock lock(mutex_, std::try_to_lock);
-  if (lock) return lock;
+  if (std::unique_lock lock = try_acquire_mutex()) return lock;
   ++contender_count_;
-  const Nanoseconds end_ns = read_monotonic_ns() + kMaxSpinNs;
-  while (!lock.try_lock() && read_monotonic_ns() < end_ns) continue;
-  if (!lock) lock.lock();
+  std::unique_lock lock = spin_or_wait_for_mutex(mutex_);
   --contender_count_;
   return lock;
+}
+
+std::unique_lock<std::mutex> SharedSession::try_acquire_mutex() {
+  return contender_count_ == 0 ? std::unique_lock(mutex_, std::try_to_lock) : std::unique_lock<std::mutex>();
+}
+
+// A caller drains only once for others, since their submissions may never stop.
+void SharedSession::serve_submissions() {
+  if (submissions_.is_empty()) return;
+  std::unique_lock lock = try_acquire_mutex();
+  if (!lock) return;
+  drain_submissions();
+  prepare_unlock();
+  lock.unlock();
+  if (!submissions_.is_empty()) background_task_.wake_thread();
+}
+
+void SharedSession::prepare_unlock() {
+  submissions_.set_max_count(is_shut_down_ ? 0 : window_size_ - std::min(unfinished_count_, window_size_));
+  if (is_flush_due_ && contender_count_ == 0) {
+    flush_requests();
+    last_submit_time_ns_ = last_write_time_ns_ = read_monotonic_ns();
+  }
+  if (wake_time_ns_ != 0 && loop_->get_wait_timeout_ns() < wake_time_ns_ - read_monotonic_ns() - kTimerToleranceNs) {
+    wake_poller();
+  }
+}
+
+// ---- Sending ----
+
+Reason SharedSession::pass_to_loop(const Submission& submission) {
+  const auto& [payload, token, timeout_ns, flags] = submission;
+  const RequestOptions options{
+      .token = token, .timeout_ns = timeout_ns == 0 ? kDefaultRequestTimeoutNs : timeout_ns, .defers_send = true};
+  const SubmitResult result = (flags & FLATLOG_SUBMIT_QUERY) != 0 ? loop_->submit_query(session_, payload, options)
+                                                                  : loop_->submit_command(session_, payload, options);
+  if (result.is_accepted()) ++unfinished_count_;
+  is_connecting_allowed_ = true;
+  return result.reason;
+}
+
+void SharedSession::drain_submissions() {
+  std::uint32_t common_flags = FLATLOG_SUBMIT_DEFERRED | FLATLOG_SUBMIT_COALESCED;
+  submissions_.drain_submissions([&](const Submission& submission) {
+    // A deferred request may also be coalesced.
+    if ((submission.flags & FLATLOG_SUBMIT_DEFERRED) == 0) common_flags &= submission.flags;
+    if (const Reason reason = pass_to_loop(submission); reason != Reason::kNone) {
+      refusals_.push_back({submission.token, reason});
+      ++unfinished_count_;
+      wake_poller();
+    }
+  });
+  schedule_write(common_flags);
+}
+
+// One write per request would limit a thread to about 120,000 requests/s.
+void SharedSession::schedule_write(std::uint32_t flags) {
+  const Nanoseconds now_ns = read_monotonic_ns();
+  burst_submit_count_ = now_ns - last_submit_time_ns_ < kMinWriteIntervalNs ? burst_submit_count_ + 1 : 1;
+  last_submit_time_ns_ = now_ns;
+  const bool is_write_recent = now_ns - last_write_time_ns_ < kMinWriteIntervalNs;
+  if ((flags & FLATLOG_SUBMIT_DEFERRED) != 0 || (is_write_recent && (flags & FLATLOG_SUBMIT_COALESCED) != 0)) {
+    wake_poller();
+  } else if (is_write_recent && burst_submit_count_ > kMaxBurstWriteCount) {
+    has_burst_requests_ = true;
+    wake_poller();
+    if (!std::exchange(is_flush_timer_running_, true)) background_task_.wake_thread();
+  } else {
+    is_flush_due_ = true;
+  }
+}
+
+void SharedSession::flush_requests() {
+  is_flush_due_ = false;
+  has_burst_requests_ = false;
+  loop_->flush_requests();
+}
+
+Nanoseconds SharedSession::run_background_work() {
+  // Taken after the mutex, so that a fork does not wait for a connection, and released after the last write.
+  std::optional<OpensslCleanupGuard> guard;
+  std::unique_lock mutex_lock = acquire_mutex();
+  guard.emplace();
+  if (has_openssl_cleanup_started()) return kNoDeadline;
+  const Lock lock(*this, std::move(mutex_lock));
+  if (is_flush_timer_running_) {
+    // While the burst lasts, its submits make the writes.
+    if (read_monotonic_ns() - last_write_time_ns_ < kFlushTimerIntervalNs / 2) return kFlushTimerIntervalNs;
+    is_flush_timer_running_ = false;
+    is_flush_due_ |= has_burst_requests_;
+  } else if (polls_in_background_ && is_connecting_allowed_ && !is_poller_waiting_ &&
+             !std::exchange(has_polled_, false)) {
+    loop_->wait_until_ready(0);
+  }
+  return polls_in_background_ ? kBackgroundPollIntervalNs : kNoDeadline;
+}
+
+// ---- Receiving ----
+
+std::size_t SharedSession::take_completions(std::span<flatlog_completion> completions) {
+  std::size_t count = std::min(completions.size(), untaken_.size());
+  std::ranges::transform(untaken_.first(count), completions.begin(), convert_completion);
+  untaken_ = untaken_.subspan(count);
+  for (; count < completions.size() && !refusals_.empty(); refusals_.pop_back()) {
+    const auto [token, reason] = refusals_.back();
+    completions[count++] = {.token = token, .status = FLATLOG_STATUS_BUSY, .reason = static_cast<std::uint8_t>(reason)};
+  }
+  unfinished_count_ -= count;
+  return count;
 }
 
 void SharedSession::wake_poller() {

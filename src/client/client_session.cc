@@ -495,10 +495,18 @@ void ClientSession::finish_request(Request& request) {
 
 // ---- Timers ----
 
-void ClientSession::handle_request_timeout(Request& request) {
+void ClientSession::expire_request(Request& request) {
   abandon_attempts(request);
   request.completion.arrival_time_ns = 0;
   finish_request(request);
+}
+
+void ClientSession::expire_requests() {
+  requests_.visit_elements([this](Request& request) { expire_request(request); });
+}
+
+void ClientSession::handle_request_timeout(Request& request) {
+  expire_request(request);
   send_requests();
 }
 

@@ -24,6 +24,8 @@ class ClientSession : public ListNode, public TimerNode {
   void start_closing() { lifecycle_ = Lifecycle::kClosing; }
   // Gives up the active connection, and queues the requests that it has not answered.
   void abandon_connection();
+  // Finishes every unfinished request as its timeout would.
+  void expire_requests();
 
   // Sends what is queued, as far as there is a leader and the socket accepts it.
   void send_requests();
@@ -74,6 +76,7 @@ class ClientSession : public ListNode, public TimerNode {
   void queue_attempt(Request& request);
   void retry_or_finish(Request& request);
   void refuse_waiting_requests();
+  void expire_request(Request& request);
   void finish_request(Request& request);
   void advance_closing();
   void postpone_control_request(Nanoseconds delay_ns);

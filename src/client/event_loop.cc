@@ -77,6 +77,8 @@ class PollingEventLoop final : public EventLoop {
     });
   }
 
+  void expire_requests(SessionHandle handle) override { get_open_session(handle).expire_requests(); }
+
   std::span<const Completion> poll(Nanoseconds timeout_ns) override {
     run_until([this] { return !context_.finished_requests.is_empty(); }, compute_deadline(read_clock(), timeout_ns));
     read_backlog();

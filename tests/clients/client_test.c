@@ -2,13 +2,14 @@
 #define _POSIX_C_SOURCE 200809L
 #include <flatlog/flatlog.h>
 #include <poll.h>
+#include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 
 #define EXPECT(condition) ((condition) ? (void)0 : fail_test(__LINE__, #condition))
 
-enum { WINDOW_SIZE = 64, MIN_DEPOSIT_COUNT = 2000 };
+enum { WINDOW_SIZE = 64, MIN_DEPOSIT_COUNT = 2000, THREAD_COUNT = 8, THREAD_REQUEST_COUNT = 5000 };
 static const int64_t kTimeoutNs = 60000000000;
 
 static const char* config_path;
@@ -135,10 +136,99 @@ static void test_subscription(flatlog_client* client, uint32_t includes_results)
   flatlog_subscription_close(subscription);
 }
 
+static void poll_successes(flatlog_client* client, int count) {
+  flatlog_completion completion;
+  for (int number = 0; number < count; ++number) {
+    EXPECT(flatlog_client_poll(client, &completion, 1, INT64_MAX) == 1 && completion.status == FLATLOG_STATUS_OK);
+  }
+}
+
+// Each round has a new client, whose connection has no unanswered request that could hold the burst back.
+static void test_burst_is_sent_without_a_poll(void) {
+  enum { BURST_SIZE = 12 };
+  for (int round = 0; round < 5; ++round) {
+    flatlog_client* client = open_client();
+    const flatlog_subscription_options options = {.start = FLATLOG_START_LATEST, .unavailable_timeout_ns = kTimeoutNs};
+    flatlog_subscription* subscription = flatlog_subscription_open(config_path, &options, &error);
+    EXPECT(subscription != NULL && flatlog_client_submit(client, "a", 1, 0, kTimeoutNs, 0) == FLATLOG_REASON_NONE);
+    poll_successes(client, 1);
+    for (int number = 0; number < BURST_SIZE; ++number) {
+      EXPECT(flatlog_client_submit(client, "b", 1, 0, kTimeoutNs, 0) == FLATLOG_REASON_NONE);
+    }
+    for (int64_t total_count = 0, count = 0; total_count < 1 + BURST_SIZE; total_count += count) {
+      const flatlog_event* events = NULL;
+      EXPECT((count = flatlog_subscription_read(subscription, &events, kTimeoutNs, &error)) > 0);
+    }
+    poll_successes(client, BURST_SIZE);
+    flatlog_subscription_close(subscription);
+    flatlog_client_close(client);
+  }
+}
+
+static void test_batch_stops_at_the_end_of_the_window(flatlog_client* client) {
+  uint64_t offsets[WINDOW_SIZE + 2];
+  for (size_t index = 0; index < WINDOW_SIZE + 2; ++index) offsets[index] = index;
+  const char payloads[WINDOW_SIZE + 1] = {0};
+  size_t count = 0;
+  EXPECT(flatlog_client_submit_batch(client, payloads, offsets, WINDOW_SIZE + 1, 0, kTimeoutNs, 0, &count) ==
+         FLATLOG_REASON_WINDOW_FULL);
+  EXPECT(count == WINDOW_SIZE);
+  poll_successes(client, WINDOW_SIZE);
+}
+
+typedef struct {
+  flatlog_client* client;
+  uint64_t first_token;
+  pthread_t thread;
+} submitter;
+
+static void* submit_requests(void* argument) {
+  const submitter* self = argument;
+  for (uint64_t token = self->first_token; token < self->first_token + THREAD_REQUEST_COUNT; ++token) {
+    const flatlog_ledger_request request =
+        flatlog_ledger_make_request(FLATLOG_LEDGER_DEPOSIT, (flatlog_ledger_id){0, 0}, 100 + self->first_token, 1);
+    while (flatlog_client_submit(self->client, &request, sizeof(request), token, kTimeoutNs, 0) != 0) poll(NULL, 0, 1);
+  }
+  return NULL;
+}
+
+// Contending threads fill the window, so some of their accepted requests complete as busy.
+static void test_each_request_of_many_threads_completes_once(flatlog_client* client) {
+  static bool is_completed[THREAD_COUNT * THREAD_REQUEST_COUNT];
+  static uint64_t balances[THREAD_COUNT * THREAD_REQUEST_COUNT];
+  submitter submitters[THREAD_COUNT];
+  for (uint64_t index = 0; index < THREAD_COUNT; ++index) {
+    submitters[index] = (submitter){.client = client, .first_token = index * THREAD_REQUEST_COUNT};
+    EXPECT(pthread_create(&submitters[index].thread, NULL, submit_requests, &submitters[index]) == 0);
+  }
+  for (int count = 0; count < THREAD_COUNT * THREAD_REQUEST_COUNT; ++count) {
+    flatlog_completion completion;
+    flatlog_ledger_result result = {0};
+    EXPECT(flatlog_client_poll(client, &completion, 1, kTimeoutNs) == 1 && !is_completed[completion.token]);
+    EXPECT(completion.status == FLATLOG_STATUS_BUSY ||
+           flatlog_ledger_decode_result(completion.result, completion.result_size_bytes, &result));
+    is_completed[completion.token] = true;
+    balances[completion.token] = result.available;
+  }
+  for (int index = 0; index < THREAD_COUNT; ++index) {
+    EXPECT(pthread_join(submitters[index].thread, NULL) == 0);
+    uint64_t balance = 0;  // Each thread's deposits are applied in its order.
+    for (uint64_t token = submitters[index].first_token; token < (index + 1ULL) * THREAD_REQUEST_COUNT; ++token) {
+      EXPECT(balances[token] == 0 || balances[token] == ++balance);
+    }
+    const flatlog_ledger_request query = flatlog_ledger_make_request(FLATLOG_LEDGER_BALANCE, (flatlog_ledger_id){0, 0},
+                                                                     100 + submitters[index].first_token, 0);
+    EXPECT(balance > 0 && execute_request(client, query).available == balance);
+  }
+}
+
 static void test_shut_down_without_cluster(flatlog_client* client) {
   request_fault("stop the cluster");
   EXPECT(has_fault_happened(-1));
   flatlog_completion completion;
+  EXPECT(flatlog_client_submit(client, "a", 1, 8, INT64_MAX, FLATLOG_SUBMIT_QUERY) == FLATLOG_REASON_NONE);
+  flatlog_client_expire_requests(client);
+  EXPECT(flatlog_client_poll(client, &completion, 1, 0) == 1 && completion.status == FLATLOG_STATUS_NOT_LEADER);
   EXPECT(flatlog_client_submit(client, "a", 1, 9, 50000000, FLATLOG_SUBMIT_QUERY) == FLATLOG_REASON_NONE);
   flatlog_client_shut_down(client);
   EXPECT(flatlog_client_submit(client, "a", 1, 0, 0, 0) == FLATLOG_SHUT_DOWN);
@@ -156,6 +246,9 @@ int main(void) {
   test_ledger(client);
   test_subscription(client, 0);
   test_subscription(client, 1);
+  test_burst_is_sent_without_a_poll();
+  test_batch_stops_at_the_end_of_the_window(client);
+  test_each_request_of_many_threads_completes_once(client);
   test_leader_kill(client);
   test_shut_down_without_cluster(client);
   flatlog_client_close(client);

@@ -212,6 +212,20 @@ TEST_F(ClientSessionTest, LateReplyDoesNotCompleteAnotherRequest) {
   EXPECT_THAT(collect_completions(kSecond), IsEmpty());
 }
 
+TEST_F(ClientSessionTest, ExpiredRequestIsUnknownOnlyIfItWasSent) {
+  open_ready_session();
+  submit_command("sent");
+  loop_->expire_requests(session_);
+  EXPECT_EQ(wait_for_completion().status, Status::kOutcomeUnknown);
+  EXPECT_THAT(collect_completions(kSecond), IsEmpty());
+
+  submit_command("unsent", {.defers_send = true});
+  loop_->expire_requests(session_);
+  EXPECT_EQ(wait_for_completion().status, Status::kNotLeader);
+  EXPECT_THAT(collect_completions(kSecond), IsEmpty());
+  EXPECT_EQ(get_commands(1).size(), 1);
+}
+
 TEST_F(ClientSessionTest, MalformedReplyReplacesTheConnection) {
   open_ready_session();
   script_command(1, {.is_applied = true});
