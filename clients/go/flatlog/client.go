@@ -10,7 +10,6 @@ import (
 	"errors"
 	"math"
 	"runtime"
-	"sync"
 	"time"
 )
 
@@ -19,10 +18,7 @@ import (
 type Client struct {
 	loop   *EventLoop
 	closed chan struct{}
-
-	callsLock sync.Mutex
-	calls     map[uint64]*Call // By token.
-	lastToken uint64
+	calls  callTable
 }
 
 // Call is a request in progress.
@@ -39,6 +35,10 @@ func (c *Call) Done() <-chan struct{} { return c.done }
 // Wait returns a completion with StatusOK, or an error. If ctx ends first, the request continues, and a command's
 // error matches both ErrOutcomeUnknown and ctx.Err().
 func (c *Call) Wait(ctx context.Context) (Completion, error) {
+	if ctx.Done() == nil { // Faster than a select.
+		<-c.done
+		return c.completion, c.err
+	}
 	select {
 	case <-c.done:
 	case <-ctx.Done():
@@ -60,7 +60,7 @@ func Open(configPath string, options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{loop: loop, closed: make(chan struct{}), calls: map[uint64]*Call{}}
+	client := &Client{loop: loop, closed: make(chan struct{})}
 	go client.dispatchCompletions()
 	return client, nil
 }
@@ -98,9 +98,9 @@ func (c *Client) submitRequest(ctx context.Context, payload []byte, flags uint32
 	call := &Call{done: make(chan struct{}), isQuery: flags == submitQuery}
 	timeout, err := limitTimeout(ctx, c.loop.timeout)
 	if err == nil {
-		token := c.addCall(call)
+		token := c.calls.add(call)
 		if err = c.loop.submitRequest(token, payload, timeout, flags|submitCoalesced); err != nil {
-			c.removeCall(token)
+			c.calls.remove(token)
 		}
 	}
 	if err != nil {
@@ -125,22 +125,6 @@ func limitTimeout(ctx context.Context, timeout time.Duration) (time.Duration, er
 	return timeout, ctx.Err()
 }
 
-func (c *Client) addCall(call *Call) (token uint64) {
-	c.callsLock.Lock()
-	defer c.callsLock.Unlock()
-	c.lastToken++
-	c.calls[c.lastToken] = call
-	return c.lastToken
-}
-
-func (c *Client) removeCall(token uint64) *Call {
-	c.callsLock.Lock()
-	defer c.callsLock.Unlock()
-	call := c.calls[token]
-	delete(c.calls, token)
-	return call
-}
-
 func (c *Client) dispatchCompletions() {
 	defer close(c.closed)
 	defer c.loop.Close()
@@ -150,7 +134,7 @@ func (c *Client) dispatchCompletions() {
 			return
 		}
 		for _, completion := range completions {
-			call := c.removeCall(completion.Token)
+			call := c.calls.remove(completion.Token)
 			call.completion, call.err = completion, c.convertStatus(completion.Status, completion.Reason)
 			close(call.done)
 		}

@@ -3,8 +3,10 @@ package flatlog;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -18,9 +20,17 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class Client implements AutoCloseable {
   private static final long EXIT_CHECK_INTERVAL_NANOS = 1_000_000;
+  private static final int WAKE_FAN_OUT = 2;
+
+  /** The future of a blocked caller. It has no dependent actions, so any thread may complete it. */
+  private static final class BlockingCall extends CompletableFuture<Completion> {
+    private Completion completion;
+  }
 
   private final EventLoop loop;
   private final Map<Long, CompletableFuture<Completion>> futures = new ConcurrentHashMap<>();
+  // Waking a thread takes about 5 us, so the callers that are awake help the dispatcher to empty this queue.
+  private final Queue<BlockingCall> answeredCalls = new ConcurrentLinkedQueue<>();
   private final AtomicLong lastToken = new AtomicLong();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final Thread shutdownHook = new Thread(this::startExitMonitor, "flatlog-shutdown-hook");
@@ -62,11 +72,11 @@ public final class Client implements AutoCloseable {
 
   /** Sends a copy of {@code command}, without waiting for the cluster. */
   public CompletableFuture<Completion> submitCommand(byte[] command) {
-    return submitRequest(command, 0);
+    return submitRequest(new CompletableFuture<>(), command, 0);
   }
 
   public CompletableFuture<Completion> submitQuery(byte[] query) {
-    return submitRequest(query, Native.SUBMIT_QUERY);
+    return submitRequest(new CompletableFuture<>(), query, Native.SUBMIT_QUERY);
   }
 
   /** Refuses further requests, waits until the unfinished ones complete or time out, and closes the session. */
@@ -116,14 +126,22 @@ public final class Client implements AutoCloseable {
       throw new IllegalStateException("a blocking call in a future's callback would deadlock; use submitCommand");
     }
     try {
-      return submitRequest(payload, flags).get();
+      Completion completion = submitRequest(new BlockingCall(), payload, flags).get();
+      wakeCallers(WAKE_FAN_OUT);
+      return completion;
     } catch (ExecutionException exception) {
       throw (FlatlogException) exception.getCause().fillInStackTrace();
     }
   }
 
-  private CompletableFuture<Completion> submitRequest(byte[] payload, int flags) {
-    CompletableFuture<Completion> future = new CompletableFuture<>();
+  private void wakeCallers(int maxCount) {
+    BlockingCall call;
+    for (int count = 0; count < maxCount && (call = answeredCalls.poll()) != null; count++) {
+      call.complete(call.completion);
+    }
+  }
+
+  private CompletableFuture<Completion> submitRequest(CompletableFuture<Completion> future, byte[] payload, int flags) {
     Long token = lastToken.incrementAndGet();
     futures.put(token, future);
     Reason reason = null;
@@ -147,6 +165,7 @@ public final class Client implements AutoCloseable {
     } finally {
       try {
         loop.close();
+        wakeCallers(Integer.MAX_VALUE);
         for (CompletableFuture<Completion> future : futures.values()) {
           future.completeExceptionally(new OutcomeUnknownException("the client's thread ended with an error"));
         }
@@ -164,6 +183,9 @@ public final class Client implements AutoCloseable {
           completeFuture(currentCompletion);
           currentCompletion = null;
         }
+        if (!loop.hasPolledCompletion()) {
+          wakeCallers(Integer.MAX_VALUE);
+        }
         currentCompletion = loop.poll(Long.MAX_VALUE);
       } catch (OutOfMemoryError error) {
         // Other code may have filled the heap for a moment. Each attempt waits for a garbage collection.
@@ -179,10 +201,16 @@ public final class Client implements AutoCloseable {
     if (future == null) { // Its submit ended with an error.
       return;
     }
-    if (completion.getStatus() == Status.OK) {
-      future.complete(completion.copy());
+    if (completion.getStatus() == Status.OK && future instanceof BlockingCall call) {
+      call.completion = completion.copy();
+      answeredCalls.add(call);
     } else {
-      future.completeExceptionally(createException(completion));
+      wakeCallers(Integer.MAX_VALUE); // A dependent action may take long.
+      if (completion.getStatus() == Status.OK) {
+        future.complete(completion.copy());
+      } else {
+        future.completeExceptionally(createException(completion));
+      }
     }
     futures.remove(token);
   }

@@ -113,6 +113,11 @@ public final class EventLoop implements AutoCloseable {
     return batchCount == Native.SHUT_DOWN;
   }
 
+  /** Returns whether the next poll returns a completion without waiting. */
+  synchronized boolean hasPolledCompletion() {
+    return nextBatchIndex < batchCount;
+  }
+
   Reason submitRequest(long token, byte[] payload, int offset, int length, int flags) {
     Objects.checkFromIndexSize(offset, length, payload.length);
     long stamp = handleLock.readLock();
