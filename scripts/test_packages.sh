@@ -107,6 +107,19 @@ expect_output '^$' find clone/build/clients -name 'libflatlog_raft*' -o -name 'l
 cpack --config clone/build/clients/CPackConfig.cmake -B "$PWD/package" > /dev/null
 dpkg-deb --extract package/flatlog-client_*.deb client_root
 FLATLOG_PREFIX=$PWD/client_root/usr FLATLOG_EXECUTABLE=$PWD/root/usr/bin/flatlog PYTHONPATH=$PWD/clone/clients/python \
+  FLATLOG_LIBRARY=$(find "$PWD/client_root" -name libflatlog.so.1) \
   /usr/bin/python3 -m pytest -q clone/tests/clients/test_guides.py
+
+echo "Checking the Python wheel, after the removal of the clone that it is built from"
+/usr/bin/python3 -m pip wheel --quiet --no-index --no-build-isolation --wheel-dir wheels clone/clients/python
+rm -rf clone
+/usr/bin/python3 -m venv --without-pip venv
+/usr/bin/python3 -m pip --python venv/bin/python install --quiet --no-index wheels/flatlog-*-py3-none-linux_*.whl
+start_cluster prefix/bin/flatlog ledger prefix/bin/flatlog serve --config cluster/cluster.toml --replica %i
+expect_output '^100 1$' env -i venv/bin/python -c '
+from flatlog import Client, Ledger, Subscription
+result = Ledger(Client("cluster/cluster.toml")).deposit(1, 100)
+print(result.available, len(list(Subscription("cluster/cluster.toml", 1, result.log_index))))'
+stop_replicas
 
 echo "Every way to install flatlog works"

@@ -6,11 +6,10 @@ import time
 
 import pytest
 from local_cluster import TIMEOUT_S, run_flatlog
-from scripted_node import build_notice, parse_request, serve_node
+from scripted_node import RequestType, build_notice, parse_request, serve_node
 
 from flatlog import CardLedger, Client, Ledger, load_config
 from flatlog.card import MessageId, derive_id
-from flatlog.protocol import RequestType
 
 ACCOUNT_IDS = range(1, 21)
 MERCHANT_ID = 50

@@ -7,8 +7,7 @@ from .config import Config, Node, load_config
 from .errors import BeyondLogError, ChecksumError, ConfigError, FlatlogError, HandshakeError, NotRetainedError
 from .ledger import Ledger
 from .protocol import Reason, Status
-from .stream_protocol import Command
-from .subscription import Subscription
+from .subscription import Command, Subscription
 
 __all__ = [
     "BeyondLogError",

@@ -19,8 +19,7 @@ from typing import Any, NamedTuple, Self
 from . import card
 from .errors import BeyondLogError, ChecksumError, ConfigError, FlatlogError, NotRetainedError
 from .ledger import Code, Operation, Request, Result
-from .protocol import check_range
-from .stream_protocol import MAX_INDEX
+from .protocol import MAX_INDEX, check_range
 
 Path = str | os.PathLike[str]
 

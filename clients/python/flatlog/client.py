@@ -1,32 +1,15 @@
 """Commands and queries."""
 
-import dataclasses
 import threading
-import time
-import weakref
-from collections.abc import Callable, Iterable
-from queue import SimpleQueue
+from collections.abc import Iterable
 from typing import Self
 
+from . import native
 from .completion import Completion
-from .config import ConfigSource, resolve_config
-from .connection import Connector
+from .config import ConfigSource
 from .fork_detector import ForkDetector
-from .keep_alive import start_keep_alive
-from .leader_link import LeaderLink
-from .pipeline import Pipeline, Session
-from .protocol import (
-    MAX_PAYLOAD_BYTES,
-    MAX_WINDOW_SIZE,
-    SESSION_GRANT,
-    WINDOW_SIZE,
-    Channel,
-    RequestType,
-    Status,
-    check_range,
-)
-
-_CLOSE_TIMEOUT_S = 1.0
+from .pipeline import Pipeline
+from .protocol import MAX_PAYLOAD_BYTES, MAX_WINDOW_SIZE, check_range
 
 
 class Client:
@@ -43,12 +26,7 @@ class Client:
         """
         check_range("window_size", window_size, 1, MAX_WINDOW_SIZE)
         self._timeout_s = _check_timeout(timeout_s)
-        self._connector = Connector(resolve_config(config), Channel.CLIENT, identity)
-        self._link = LeaderLink(self._connector, {node.id: node for node in self._connector.config.replicas})
-        self._sessionless = Session(0, window_size)
-        self._session = Session(0, window_size, is_expired=True)
-        # Unlike a threading.Event, it has no lock that a signal handler's exception could leave held.
-        self._keep_alive_stop_queue: SimpleQueue[None] = SimpleQueue()
+        self._pipeline = Pipeline(config, identity, window_size)
         # Reentrant, because a signal handler runs on a thread that may be inside a call.
         self._lock = threading.RLock()
         self._is_in_call = False
@@ -68,34 +46,23 @@ class Client:
 
         The call ends early if no command finishes for `timeout_s`. An invalid argument raises before any send.
         """
-        payloads, call_timeout_s = self._prepare_call(commands, timeout_s)
-
-        def execute_in_sessions() -> list[Completion]:
-            completions: list[Completion] = []
-            while len(completions) < len(payloads):
-                completions += self._execute_in_session(payloads[len(completions) :], call_timeout_s)
-            return completions
-
-        return self._guard_call(execute_in_sessions)
+        return self._execute_requests(commands, 0, timeout_s)
 
     def execute_queries(self, queries: Iterable[bytes], *, timeout_s: float | None = None) -> list[Completion]:
         """Pipelines `queries`, as `execute_commands` does commands."""
-        payloads, call_timeout_s = self._prepare_call(queries, timeout_s)
-        return self._guard_call(
-            lambda: Pipeline(self._link, self._sessionless, RequestType.QUERY, payloads, call_timeout_s).run()
-        )
+        return self._execute_requests(queries, native.SUBMIT_QUERY, timeout_s)
 
     def close(self) -> None:
-        """Closes the session. If no leader answers within a second, the session expires later instead.
+        """Closes the session. If no leader answers within 250 ms, the session expires later instead.
 
         In a signal handler that interrupts a call, it returns at once, and the session closes when that call ends.
         """
         if self._fork_detector.has_forked():
             return
         with self._lock:
-            was_closed, self._is_closed = self._is_closed, True
-            if not was_closed and not self._is_in_call:
-                self._close_session()
+            self._is_closed = True
+            if not self._is_in_call:
+                self._pipeline.handle.close()
 
     def __enter__(self) -> Self:
         return self
@@ -103,11 +70,17 @@ class Client:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def _guard_call(self, call: Callable[[], list[Completion]]) -> list[Completion]:
+    def _execute_requests(self, requests: Iterable[bytes], flags: int, timeout_s: float | None) -> list[Completion]:
         """Serializes calls, and completes a close() that interrupted one.
 
         It is no context manager, because a signal handler could raise in its __enter__ or __exit__ with the lock held.
         """
+        if self._fork_detector.has_forked():
+            # Two processes would use the same sequence numbers, and one's commands would be taken for retries.
+            process_id = self._fork_detector.process_id
+            raise ValueError(f"the client belongs to process {process_id}; create a new one after fork()")
+        payloads = _check_payloads(list(requests))
+        timeout_s = self._timeout_s if timeout_s is None else _check_timeout(timeout_s)
         with self._lock:
             if self._is_in_call:
                 raise RuntimeError("a signal handler that interrupts a call may only close the client")
@@ -115,58 +88,20 @@ class Client:
                 self._is_in_call = True
                 if self._is_closed:
                     raise ValueError("the client is closed")
-                return call()
+                return self._pipeline.execute_requests(payloads, flags, timeout_s)
             finally:
                 self._is_in_call = False
                 if self._is_closed:
-                    self._close_session()
+                    self._pipeline.handle.close()
 
-    def _close_session(self) -> None:
-        self._keep_alive_stop_queue.put(None)
-        if not self._session.is_expired:
-            session = dataclasses.replace(self._session)
-            self._session.is_expired = True
-            Pipeline(self._link, session, RequestType.CLOSE_SESSION, [b""], _CLOSE_TIMEOUT_S).run()
-        self._link.disconnect()
 
-    def _prepare_call(self, requests: Iterable[bytes], timeout_s: float | None) -> tuple[list[bytes], float]:
-        if self._fork_detector.has_forked():
-            # Two processes would use the same sequence numbers, and one's commands would be taken for retries.
-            process_id = self._fork_detector.process_id
-            raise ValueError(f"the client belongs to process {process_id}; create a new one after fork()")
-        payloads = list(requests)
-        for payload in payloads:
-            if not isinstance(payload, bytes):
-                raise TypeError(f"a command or query has type {type(payload).__name__}, expected bytes")
-            if len(payload) > MAX_PAYLOAD_BYTES:
-                raise ValueError(f"a command or query has {len(payload)} bytes; the limit is {MAX_PAYLOAD_BYTES}")
-        return payloads, self._timeout_s if timeout_s is None else _check_timeout(timeout_s)
-
-    def _execute_in_session(self, commands: list[bytes], timeout_s: float) -> list[Completion]:
-        """Returns completions for `commands`, or for a prefix if the session expires."""
-        start_s = time.monotonic()
-        if self._session.is_expired:
-            registration = self._register_session(timeout_s)
-            if registration.status is not Status.OK:
-                return [registration] * len(commands)
-        return Pipeline(self._link, self._session, RequestType.COMMAND, commands, timeout_s, start_s).run()
-
-    def _register_session(self, timeout_s: float) -> Completion:
-        window_size = self._sessionless.window_size
-        request = WINDOW_SIZE.pack(window_size)
-        numbering = Session(0, window_size=1)  # Equal sequences let a call continue an earlier call's registration.
-        [completion] = Pipeline(self._link, numbering, RequestType.REGISTER_SESSION, [request], timeout_s).run()
-        if completion.status is Status.OK:
-            session_id, _, session_timeout_ns = SESSION_GRANT.unpack(completion.result)
-            session = Session(session_id, window_size)
-            self._keep_alive_stop_queue.put(None)
-            self._keep_alive_stop_queue = SimpleQueue()
-            # The session of a client that is dropped without close() must expire.
-            weakref.finalize(self, self._keep_alive_stop_queue.put, None)
-            link = LeaderLink(self._connector, self._link.replicas)
-            start_keep_alive(link, session, session_timeout_ns / 1e9, self._keep_alive_stop_queue)
-            self._session = session  # Last, so that an interrupt leaves no session in use without its thread.
-        return completion
+def _check_payloads(payloads: list[bytes]) -> list[bytes]:
+    for payload_type in set(map(type, payloads)):
+        if not issubclass(payload_type, bytes):
+            raise TypeError(f"a command or query has type {payload_type.__name__}, expected bytes")
+    if (size_bytes := max(map(len, payloads), default=0)) > MAX_PAYLOAD_BYTES:
+        raise ValueError(f"a command or query has {size_bytes} bytes; the limit is {MAX_PAYLOAD_BYTES}")
+    return payloads
 
 
 def _check_timeout(timeout_s: float) -> float:

@@ -1,197 +1,134 @@
-"""Sends a list of requests to the leader, with the retry and reporting rules of docs/reference/protocol.md."""
+"""Passes lists of requests through the window of a native client."""
 
+import ctypes
 import time
-from collections.abc import Sequence
-from dataclasses import dataclass
+from array import array
+from collections.abc import Callable
+from itertools import accumulate
 from typing import cast
 
+from . import native
 from .completion import Completion
-from .connection import NODE_ERRORS, Connection
-from .errors import HandshakeError, ProtocolError
-from .leader_link import RETRY_PAUSE_S, DeadlineError, LeaderLink
-from .protocol import Reason, Reply, RequestType, Status, encode_request
+from .config import ConfigSource, call_with_config_path
+from .errors import FlatlogError
+from .protocol import Reason, Status
 
-# Requests for each write. The cluster commits one batch while the client encodes the next.
-_SEND_BATCH_SIZE = 64
-
-
-@dataclass
-class Session:
-    """A window of sequence numbers. Requests that need no session use one with `id` 0."""
-
-    id: int
-    window_size: int
-    next_sequence: int = 1
-    is_expired: bool = False
+_POLL_CAPACITY = 256
+_THROTTLED_WAIT_S = 0.001
+_REASONS = {reason.value: reason for reason in Reason}
+_THROTTLED = Completion(Status.BUSY, reason=Reason.QUEUE_FULL)
 
 
 class Pipeline:
-    """One call's requests. The request at `position` of `payloads` has the number `first_sequence + position`.
+    """A native client, whose tokens are indexes into the list of the current call. Not thread-safe."""
 
-    A request has at most one attempt in flight. After a reply that calls for a retry, nothing is sent until all
-    other attempts are answered. So retries keep their order, and a redirect makes no outcome unknown.
-    """
+    def __init__(self, config: ConfigSource, identity: str, window_size: int) -> None:
+        self._library = library = native.load_library()
+        options = native.ClientOptions(
+            certificate_name=native.encode_text("identity", identity), window_size=window_size,
+            flags=native.CLIENT_LAZY | native.CLIENT_NO_STANDBY | native.CLIENT_BACKGROUND_POLL)
+        error = native.Error()
+        open_client: Callable[..., int | None] = library.flatlog_client_open
+        address = call_with_config_path(config, lambda path: open_client(path, options, error))
+        self.handle = native.Handle(address, error, library.flatlog_client_close)
+        self._buffer = ctypes.create_string_buffer(_POLL_CAPACITY * native.COMPLETION.size)
+        self._buffer_view = memoryview(self._buffer).cast("B")
+        self._accepted_count = ctypes.c_size_t()
+        self._may_have_requests = False
 
-    def __init__(self, link: LeaderLink, session: Session, request_type: RequestType, payloads: Sequence[bytes],
-                 timeout_s: float, start_s: float | None = None) -> None:
-        """The first timeout counts from `start_s` of time.monotonic(), by default now."""
-        self._link = link
-        self._session = session
-        self._request_type = request_type
-        self._payloads = payloads
-        self._timeout_s = timeout_s
-        self._deadline_s = (start_s or time.monotonic()) + timeout_s
-        self._first_sequence = session.next_sequence
-        # One element for each request that has a number; None while it is unfinished.
-        self._completions: list[Completion | None] = []
-        self._mark_position = 0
-        self._in_flight: set[int] = set()
-        self._to_retry: set[int] = set()
-        self._possibly_appended: set[int] = set()
-        self._redirect_id: int | None = None
-
-    def run(self) -> list[Completion]:
-        """Returns the completions in order. If the session expires, the requests never sent have none.
-
-        The timeout restarts whenever a request finishes.
-        """
+    def execute_requests(self, payloads: list[bytes], flags: int, timeout_s: float) -> list[Completion]:
+        """Returns the completions in order. The timeout restarts whenever a request finishes."""
+        if self._may_have_requests:  # A second exception has interrupted the cleanup below.
+            self._discard_requests()
         try:
-            while self._mark_position < len(self._completions) or self._get_unsent_count():
-                if time.monotonic() >= self._deadline_s:
-                    self._abandon_after_timeout()
-                elif (connection := self._link.connect(self._deadline_s)) is not None:
-                    self._use_connection(connection)
-        except HandshakeError as error:
-            self._abandon_requests(_create_rejection(str(error)))
+            self._may_have_requests = True
+            completions = self._exchange_requests(payloads, flags, timeout_s)
+            self._may_have_requests = False
         except BaseException:
-            # The next call must not get this one's replies or unsent bytes, even if a second signal interrupts close().
-            connection, self._link.connection = self._link.connection, None
-            if connection is not None:
-                connection.close()
+            self._discard_requests()
             raise
-        return cast(list[Completion], self._completions)
+        native.forward_log_messages()
+        return completions
 
-    def _get_unsent_count(self) -> int:
-        return 0 if self._session.is_expired else len(self._payloads) - len(self._completions)
+    def _exchange_requests(self, payloads: list[bytes], flags: int, timeout_s: float) -> list[Completion]:
+        data, offsets = b"".join(payloads), array("Q", accumulate(map(len, payloads), initial=0))
+        offsets_address, request_count = offsets.buffer_info()[0], len(payloads)
+        completions: list[Completion | None] = [None] * request_count
+        submitted_count = finished_count = polled_count = 0
+        deadline_s = time.monotonic() + timeout_s
+        while True:
+            wait_s = deadline_s - time.monotonic()
+            if submitted_count < request_count:
+                reason = self._library.flatlog_client_submit_batch(
+                    self.handle.address, data, offsets_address + submitted_count * offsets.itemsize,
+                    request_count - submitted_count, submitted_count, native.NO_TIMEOUT_NS, flags, self._accepted_count)
+                if reason < 0:
+                    raise FlatlogError(native.decode_text(self._describe_cluster().message))
+                submitted_count += self._accepted_count.value
+                if submitted_count == finished_count:  # With an empty window, only an overloaded leader is the cause.
+                    completions[submitted_count] = _THROTTLED
+                    submitted_count = finished_count = finished_count + 1
+                    wait_s, deadline_s = _THROTTLED_WAIT_S, time.monotonic() + timeout_s
+            # After the submit, so that the cluster commits the next requests meanwhile.
+            self._decode_completions(polled_count, completions)
+            if finished_count == request_count:
+                return cast(list[Completion], completions)
+            polled_count = self._poll_completions(native.compute_wait_ns(wait_s))
+            finished_count += polled_count
+            if polled_count > 0:
+                deadline_s = time.monotonic() + timeout_s
+            elif refusal := self._find_refusal(deadline_s, timeout_s):
+                self._expire_requests(completions, refusal)
+                return [completion or refusal for completion in completions]
 
-    def _use_connection(self, connection: Connection) -> None:
-        """Exchanges requests and replies until none is in flight."""
-        try:
-            self._send_requests(connection, sorted(self._to_retry))
-            while self._in_flight:
-                self._receive_replies(connection)
-                if not self._to_retry:
-                    self._send_requests(connection, [])
-        except DeadlineError:
-            self._link.abandoned_requests |= {
-                (self._request_type, self._session.id, self._first_sequence + position) for position in self._in_flight
-            }
-        except NODE_ERRORS as error:
-            self._link.report_failure(error)
-        else:
-            if self._redirect_id is not None:
-                self._link.follow_redirect(self._redirect_id)
-            elif self._to_retry:
-                time.sleep(RETRY_PAUSE_S)
-        self._possibly_appended |= self._in_flight
-        self._to_retry |= self._in_flight
-        self._in_flight.clear()
-        self._redirect_id = None
+    def _poll_completions(self, wait_ns: int) -> int:
+        count: int = self._library.flatlog_client_poll(self.handle.address, self._buffer, _POLL_CAPACITY, wait_ns)
+        if count < 0:
+            raise FlatlogError(native.decode_text(self._describe_cluster().message))
+        return count
 
-    def _send_requests(self, connection: Connection, positions: list[int]) -> None:
-        """Sends the retries at `positions`, then as many new requests as the window allows."""
-        start = len(self._completions)
-        new_count = min(self._get_unsent_count(), self._mark_position + self._session.window_size - start)
-        positions += range(start, start + new_count)
-        self._session.next_sequence += new_count
-        self._completions += [None] * new_count
-        self._to_retry.clear()
-        self._in_flight.update(positions)
-        request_type, session_id, first_sequence = self._request_type, self._session.id, self._first_sequence
-        if request_type is RequestType.REGISTER_SESSION and positions:
-            self._handle_replies(self._link.send_registration(connection, first_sequence, self._payloads[0]))
-            self._advance_mark()
-            return
-        mark = first_sequence + self._mark_position if request_type is RequestType.COMMAND else 0
-        payloads = self._payloads
-        for offset in range(0, len(positions), _SEND_BATCH_SIZE):
-            connection.send(b"".join([
-                encode_request(request_type, session_id, first_sequence + position, mark, payloads[position])
-                for position in positions[offset : offset + _SEND_BATCH_SIZE]
-            ]))
-
-    def _receive_replies(self, connection: Connection) -> None:
-        # A retried registration is a new entry, so slow commits would outlast every attempt.
-        may_probe = self._request_type is RequestType.REGISTER_SESSION
-        replies = self._link.receive_replies(connection, self._deadline_s, may_probe=may_probe)
-        retry_count = len(self._to_retry)
-        self._handle_replies(replies)
-        if len(replies) > len(self._to_retry) - retry_count:
-            self._deadline_s = time.monotonic() + self._timeout_s
-            self._link.report_success()
-        self._advance_mark()
-
-    def _handle_replies(self, replies: list[Reply]) -> None:
+    def _decode_completions(self, count: int, completions: list[Completion | None],
+                            refusal: Completion | None = None) -> None:
         # Enum member lookups and Completion's constructor would be most of this loop's time.
         ok, no_reason, create_tuple = Status.OK, Reason.NONE, tuple.__new__
-        for reply_type, session_id, sequence, index, leader_id, status, reason, payload in replies:
-            position = sequence - self._first_sequence
-            if position not in self._in_flight or reply_type != self._request_type or session_id != self._session.id:
-                raise ProtocolError(f"no request has type={reply_type} session_id={session_id} sequence={sequence}")
-            if status == ok:
-                self._completions[position] = create_tuple(Completion, (ok, index, payload, no_reason, ""))
+        records = native.COMPLETION.iter_unpack(self._buffer_view[: count * native.COMPLETION.size])
+        for token, index, status, reason, size_bytes, result in records:
+            if status:
+                completions[token] = _create_failure(Status(status), _REASONS.get(reason, no_reason), refusal)
             else:
-                self._handle_refusal(position, status, reason, leader_id)
-            self._in_flight.remove(position)
+                completions[token] = create_tuple(Completion, (ok, index, result[:size_bytes], no_reason, ""))
 
-    def _handle_refusal(self, position: int, status_value: int, reason_value: int, leader_id: int) -> None:
-        try:
-            status, reason = Status(status_value), Reason(reason_value)
-        except ValueError as error:
-            raise ProtocolError(str(error)) from error
-        if reason is Reason.SESSION_OF_OTHER_IDENTITY and self._request_type is RequestType.COMMAND:
-            status = Status.SESSION_EXPIRED  # The certificate was replaced by one with another subject.
-        if status is Status.SESSION_EXPIRED:
-            self._session.is_expired = True
-        if status is Status.OUTCOME_UNKNOWN:
-            self._possibly_appended.add(position)
+    def _find_refusal(self, deadline_s: float, timeout_s: float) -> Completion | None:
+        """If the call must end, returns the completion of its requests that were not applied."""
+        native.forward_log_messages()
+        error = self._describe_cluster()
+        message = native.decode_text(error.message)
+        if error.code == native.ErrorCode.REJECTED:
+            return Completion(Status.INVALID_REQUEST, reason=Reason.PERMISSION_DENIED, detail=message)
+        if time.monotonic() >= deadline_s:
+            return Completion(Status.NOT_LEADER, detail=f"after timeout_s={timeout_s:g}; {message}")
+        return None
 
-        if status in (Status.NOT_LEADER, Status.OUTCOME_UNKNOWN):
-            self._redirect_id = leader_id
-            self._to_retry.add(position)
-        elif not self._may_be_applied(position):
-            self._completions[position] = Completion(status, reason=reason)
-        elif status is Status.BUSY:
-            self._link.last_error = f"the leader is busy, reason={reason.name.lower()}"
-            self._to_retry.add(position)
-        else:
-            detail = f"after an attempt of unknown outcome, the retry got status={status.name.lower()}"
-            self._completions[position] = Completion(Status.OUTCOME_UNKNOWN, reason=reason, detail=detail)
+    def _describe_cluster(self) -> native.Error:
+        error = native.Error()
+        self._library.flatlog_client_describe_cluster(self.handle.address, error)
+        return error
 
-    def _may_be_applied(self, position: int) -> bool:
-        return self._request_type is RequestType.COMMAND and position in self._possibly_appended
+    def _expire_requests(self, completions: list[Completion | None], refusal: Completion) -> None:
+        self._library.flatlog_client_expire_requests(self.handle.address)
+        while count := self._poll_completions(0):
+            self._decode_completions(count, completions, refusal)
 
-    def _advance_mark(self) -> None:
-        completions, position = self._completions, self._mark_position
-        while position < len(completions) and completions[position] is not None:
-            position += 1
-        self._mark_position = position
-
-    def _abandon_after_timeout(self) -> None:
-        if rejection := self._link.describe_rejection():
-            self._abandon_requests(_create_rejection(rejection))
-        else:
-            detail = f"after timeout_s={self._timeout_s:g}; {self._link.last_error}"
-            self._abandon_requests(Completion(Status.NOT_LEADER, detail=detail))
-
-    def _abandon_requests(self, refusal: Completion) -> None:
-        """Finishes every remaining request. Precondition: no attempt is in flight."""
-        unknown = Completion(Status.OUTCOME_UNKNOWN, detail=refusal.detail)
-        for position in self._to_retry:
-            self._completions[position] = unknown if self._may_be_applied(position) else refusal
-        self._completions += [refusal] * (len(self._payloads) - len(self._completions))
-        self._advance_mark()
+    def _discard_requests(self) -> None:
+        self._library.flatlog_client_expire_requests(self.handle.address)
+        while self._library.flatlog_client_poll(self.handle.address, self._buffer, _POLL_CAPACITY, 0) > 0:
+            pass
+        self._may_have_requests = False
 
 
-def _create_rejection(detail: str) -> Completion:
-    return Completion(Status.INVALID_REQUEST, reason=Reason.PERMISSION_DENIED, detail=detail)
+def _create_failure(status: Status, reason: Reason, refusal: Completion | None) -> Completion:
+    """`refusal` is set if the call has expired the request."""
+    if status is Status.OUTCOME_UNKNOWN:
+        detail = refusal.detail if refusal else "after an attempt of unknown outcome, the retry was refused"
+        return Completion(status, reason=reason, detail=detail)
+    return refusal if refusal and status is Status.NOT_LEADER else Completion(status, reason=reason)

@@ -1,31 +1,35 @@
 """Streams committed commands."""
 
+import ctypes
 import math
+import os
+import threading
 import time
 from collections import deque
-from typing import Self
+from collections.abc import Iterable
+from itertools import starmap
+from typing import Literal, NamedTuple, Self
 
-from .config import ConfigSource, resolve_config
-from .connection import NODE_ERRORS, Connection, Connector
-from .errors import ChecksumError, NotRetainedError, ProtocolError, TransportError, TransportTimeoutError
-from .protocol import Channel, check_range, decode_members
-from .source_selector import NodeBehindError, NodeStaleError, SourceSelector, StreamEndedError, UnverifiableEntriesError
-from .stream_protocol import (
-    LEADER_NOTICE_SIZE_BYTES,
-    MAX_INDEX,
-    Command,
-    Frame,
-    FrameType,
-    compute_restored_first_index,
-    decode_entries,
-    decode_error,
-    decode_frame,
-    decode_heartbeat,
-    encode_subscribe,
-)
-from .term_starts import TermStart, decode_term_starts, has_conflict
+from . import native
+from .config import Config, ConfigSource, call_with_config_path
+from .errors import BeyondLogError, ChecksumError, FlatlogError, HandshakeError, NotRetainedError
+from .fork_detector import ForkDetector
+from .protocol import MAX_INDEX, check_range
 
-_MERGE_LIMIT_BYTES = 1 << 20
+_START_MODES = {None: 0, "earliest": 1, "latest": 2}
+_START_TIME = 3
+
+
+class Command(NamedTuple):
+    """A committed command. `timestamp_ns` is log time since the Unix epoch; `checksum` covers the log so far."""
+
+    log_index: int
+    term: int
+    timestamp_ns: int
+    session_id: int
+    sequence: int
+    payload: bytes
+    checksum: int
 
 
 class Subscription:
@@ -37,65 +41,70 @@ class Subscription:
     `last_error` describes the latest failure.
     """
 
-    def __init__(self, config: ConfigSource, first_index: int = 1, last_index: int = MAX_INDEX, *,
-                 identity: str = "subscriber", previous_checksum: int | None = None) -> None:
+    def __init__(self, config: ConfigSource | None, first_index: int = 1, last_index: int = MAX_INDEX, *,
+                 identity: str = "subscriber", previous_checksum: int | None = None,
+                 archives: Iterable[str | os.PathLike[str]] = (), start: Literal["earliest", "latest"] | None = None,
+                 start_timestamp_ns: int | None = None) -> None:
         """Both indexes are inclusive. With TLS, `identity` names the certificate.
 
         `previous_checksum` is the `checksum` of entry `first_index - 1`. It proves that the log is the same.
+        The directories `archives` supply the entries that no node retains; without `config`, only they are read.
+        `start` or `start_timestamp_ns` selects the first entry, unless `first_index` is above 1.
         """
         check_range("first_index", first_index, 1, MAX_INDEX)
         check_range("last_index", last_index, first_index, MAX_INDEX)
+        check_range("previous_checksum", previous_checksum or 0, 0, 2**64 - 1)
         self.last_error = ""
-        self._connector = Connector(resolve_config(config), Channel.STREAM, identity)
-        self._selector = SourceSelector(self._connector.config, first_index)
-        self._connection: Connection | None = None
-        self._silence_deadline_s = 0.0
-        self._request_time_s = 0.0
-        self._progress_time_s = 0.0  # When the node last served the subscription, or of the request.
-        self._stale_exit_time_s = -math.inf  # When the subscription last left a stale node that still sent entries.
-        self._next_index = first_index
-        self._last_index = last_index
-        self._commit_index = 0  # The highest that a node has reported.
-        self._previous_checksum = 0 if first_index == 1 else previous_checksum or None
-        self._source_term_starts: list[TermStart] = []
-        self._cluster_term_starts: list[TermStart] = []  # As a current node last reported them.
+        self._library = native.load_library()
+        self._config = config if config is None or isinstance(config, Config) else os.path.abspath(config)
+        self._options = native.SubscriptionOptions(
+            last_index=last_index, unavailable_timeout_ns=native.NO_TIMEOUT_NS,
+            start=_select_start_mode(start, start_timestamp_ns), start_timestamp_ns=start_timestamp_ns or 0,
+            archive_directories=_encode_directories(archives),
+            certificate_name=native.encode_text("identity", identity))
+        if config is None and self._options.archive_directories[0] is None:
+            raise ValueError("config=None needs archives")
+        self._error = native.Error()
+        self._events_address = ctypes.c_void_p()
         self._commands: deque[Command] = deque()
-        self._queue_position = (first_index, self._previous_checksum)  # Before the first of `_commands`.
-        self._received_entry_bytes = 0
-        self._is_reading = False
-        self._was_interrupted = False
+        # Each position is the next index and the previous checksum, which is 0 if it is unknown.
+        self._read_position = (first_index, 0 if first_index == 1 else previous_checksum or 0)
+        self._open_reader()
+        self._queue_position = self._read_position = self._get_reader_position()  # Before the first of `_commands`.
+        self._lock = threading.RLock()
+        self._is_reading = self._is_at_end = self._is_closed = False
 
     @property
     def is_finished(self) -> bool:
         """Whether every command up to `last_index` has been returned, or the subscription is closed."""
-        return self._next_index > self._last_index and not self._commands
+        return (self._is_at_end or self._is_closed) and not self._commands
 
     @property
     def next_index(self) -> int:
         """A new subscription with this `first_index` and `previous_checksum` continues without a gap or duplicate."""
-        return self._queue_position[0] if self._commands else self._next_index
+        return (self._queue_position if self._commands else self._read_position)[0]
 
     @property
     def previous_checksum(self) -> int | None:
         """The checksum of entry `next_index - 1`, or None if it is unknown."""
-        return self._queue_position[1] if self._commands else self._previous_checksum
+        next_index, checksum = self._queue_position if self._commands else self._read_position
+        return checksum if checksum or next_index == 1 else None
 
     def read_commands(self, timeout_s: float = math.inf) -> list[Command]:
-        """Returns the next commands, or an empty list after `timeout_s` or once `is_finished`.
-
-        While nodes fail, the call can exceed `timeout_s` by one connection attempt.
-        """
+        """Returns the next commands, or an empty list after `timeout_s` or once `is_finished`."""
         self._fill_queue(time.monotonic() + timeout_s)
         # A signal handler runs only at a call or a loop, so none can raise between the removal and the return.
         commands, self._commands = list(self._commands), deque()
         return commands
 
     def close(self) -> None:
-        """A signal handler may call it. The interrupted read then ends at the node's next heartbeat."""
-        self._last_index = 0
-        if not self._is_reading:
-            self._next_index, self._previous_checksum, self._commands = self.next_index, self.previous_checksum, deque()
-            self._disconnect()
+        """A signal handler may call it. The interrupted read then returns nothing."""
+        self._is_closed = True
+        with self._lock:
+            if not self._is_reading:
+                if self._commands:
+                    self._commands, self._read_position = deque(), self._queue_position
+                self._handle.close()
 
     def __iter__(self) -> Self:
         return self
@@ -116,150 +125,97 @@ class Subscription:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
+    def _open_reader(self) -> None:
+        self._options.first_index, self._options.previous_checksum = self._read_position
+
+        def open_path(path: bytes | None) -> int | None:
+            address: int | None = self._library.flatlog_subscription_open(path, self._options, self._error)
+            return address
+
+        address = open_path(None) if self._config is None else call_with_config_path(self._config, open_path)
+        if address is None and self._error.code != native.ErrorCode.OTHER:
+            raise self._convert_error(native.SubscriptionStatus())
+        handle = native.Handle(address, self._error, self._library.flatlog_subscription_close)
+        self._read_results: list[int] = []  # That of a native read, until `_commands` has its commands.
+        self._handle, self._fork_detector = handle, ForkDetector()
+
+    def _get_reader_position(self) -> tuple[int, int]:
+        return (self._library.flatlog_subscription_get_next_index(self._handle.address),
+                self._library.flatlog_subscription_get_previous_checksum(self._handle.address))
+
     def _fill_queue(self, deadline_s: float) -> None:
-        try:
-            self._is_reading = True
-            if self._was_interrupted:  # Received bytes, or the failure of a node, may have been dropped.
-                self._disconnect()
-                self._selector.restart_pass()
-            self._was_interrupted = True
-            self._wait_for_commands(deadline_s)
-            self._read_arrived_frames()
-            self._was_interrupted = False
-        finally:
-            self._is_reading = False
-            if self._last_index == 0:
-                self.close()
+        with self._lock:
+            if self._is_reading:
+                raise RuntimeError("a signal handler that interrupts a read may only close the subscription")
+            try:
+                self._is_reading = True
+                while not (self._commands or self._is_at_end or self._is_closed):
+                    self._read_batch(native.compute_wait_ns(deadline_s - time.monotonic()))
+                    if time.monotonic() >= deadline_s:
+                        break
+            finally:
+                self._is_reading = False
+                if self._is_closed:
+                    self.close()
 
-    def _wait_for_commands(self, deadline_s: float) -> None:
-        while not self._commands and self._next_index <= self._last_index:
-            if self._connection is None:
-                self._connect()
-            if self._connection is not None:
-                try:
-                    if self._read_frame(self._connection, deadline_s):
-                        continue
-                except NODE_ERRORS as error:
-                    self._handle_failure(error)
-            if time.monotonic() >= deadline_s:
-                return
+    def _read_batch(self, wait_ns: int) -> None:
+        """After an exception from a signal handler, the next call decodes the same batch."""
+        if self._fork_detector.has_forked():  # The connection belongs to the parent.
+            self._open_reader()
+        library, address = self._library, self._handle.address
+        if not self._read_results:
+            # No signal handler can run inside extend(), between the read and the storing of its result.
+            arguments = (address, self._events_address, wait_ns, self._error)
+            self._read_results.extend(starmap(library.flatlog_subscription_read, [arguments]))
+        native.forward_log_messages()
+        status = native.SubscriptionStatus()
+        library.flatlog_subscription_get_status(address, status)
+        self.last_error = native.decode_text(status.last_disconnect)
+        if (count := self._read_results[0]) < 0:
+            self._read_results = []
+            raise self._convert_error(status)
+        commands = _decode_commands(self._events_address.value or 0,
+                                    library.flatlog_subscription_get_entry_ids(address) or 0, count)
+        position, is_at_end = self._get_reader_position(), library.flatlog_subscription_is_finished(address)
+        # These statements contain no call, so no signal handler can run between them.
+        self._queue_position, self._read_position = self._read_position, position
+        self._commands, self._is_at_end, self._read_results = commands, is_at_end, []
 
-    def _read_arrived_frames(self) -> None:
-        """With one frame per read, a caller with a fixed cost per read would fall behind."""
-        limit_bytes = self._received_entry_bytes + _MERGE_LIMIT_BYTES
-        try:
-            while self._commands and self._connection is not None and self._received_entry_bytes < limit_bytes:
-                if not self._read_frame(self._connection, -math.inf):
-                    return
-        except NODE_ERRORS as error:
-            self._handle_failure(error)
+    def _convert_error(self, status: native.SubscriptionStatus) -> FlatlogError:
+        code, message, index = self._error.code, native.decode_text(self._error.message), self._read_position[0]
+        if code == native.ErrorCode.NOT_RETAINED:
+            node_ids = status.unanswered_node_ids[: status.unanswered_node_count]
+            return NotRetainedError(index, self._error.first_available_index, node_ids)
+        if code == native.ErrorCode.INDEX_BEYOND_LOG:
+            return BeyondLogError(index, status.commit_index)
+        if code == native.ErrorCode.LOG_CONFLICT:
+            return ChecksumError(f"cannot continue at index={index}: {message}")
+        return HandshakeError(message) if status.is_rejected else FlatlogError(message)
 
-    def _connect(self) -> None:
-        try:
-            attempt = self._selector.select_node(self._next_index)
-        except NotRetainedError as error:
-            cluster_id = self._connector.config.cluster_id
-            if error.first_available_index != compute_restored_first_index(self._next_index, cluster_id):
-                raise
-            self._selector.reset_outage()
-            self._next_index = error.first_available_index
-            return
-        try:
-            self._connection = self._connector.connect(attempt.node,
-                                                       time.monotonic() + self._selector.connect_timeout_s)
-            self._source_term_starts = []
-            self._request_time_s = self._progress_time_s = time.monotonic()
-            self._connection.send(
-                encode_subscribe(self._next_index, self._last_index, attempt.avoids_leader, includes_notices=True))
-            self._silence_deadline_s = time.monotonic() + self._selector.silence_timeout_s
-        except NODE_ERRORS as error:
-            self._handle_failure(error)
 
-    def _read_frame(self, connection: Connection, deadline_s: float) -> bool:
-        """Handles a frame or receives more bytes. Returns False if nothing arrived by `deadline_s`."""
-        frame, connection.input = decode_frame(connection.input)
-        if frame is not None:
-            self._handle_frame(frame)
-        elif connection.receive(min(deadline_s, self._silence_deadline_s)):
-            self._silence_deadline_s = time.monotonic() + self._selector.silence_timeout_s
-        elif time.monotonic() >= self._silence_deadline_s:
-            raise TransportTimeoutError(f"no input for {self._selector.silence_timeout_s:g} s")
-        else:
-            return False
-        return True
+def _select_start_mode(start: str | None, start_timestamp_ns: int | None) -> int:
+    if start not in _START_MODES:
+        raise ValueError(f"start={start!r} is not 'earliest' or 'latest'")
+    if start_timestamp_ns is None:
+        return _START_MODES[start]
+    if start is not None:
+        raise ValueError(f"start={start!r} and start_timestamp_ns={start_timestamp_ns} exclude each other")
+    check_range("start_timestamp_ns", start_timestamp_ns, 0, 2**63 - 1)
+    return _START_TIME
 
-    def _handle_frame(self, frame: Frame) -> None:
-        is_current = frame.staleness_ns < round(self._selector.min_silence_timeout_s * 1e9)
-        try:
-            if frame.type == FrameType.ENTRIES:
-                self._handle_entries(frame, is_current)
-            elif frame.type == FrameType.HEARTBEAT:
-                self._handle_heartbeat(frame, is_current)
-            elif frame.type == FrameType.NOTICE:
-                self._source_term_starts = decode_term_starts(frame.payload)
-                if is_current:
-                    self._cluster_term_starts = self._source_term_starts
-                self._selector.add_members(decode_members(frame.payload[:LEADER_NOTICE_SIZE_BYTES]), is_current)
-            elif frame.type == FrameType.ERROR:
-                raise StreamEndedError(*decode_error(frame.payload), is_current)
-            else:
-                raise ProtocolError(f"unexpected frame type={frame.type}")
-        except ChecksumError as error:
-            if is_current:
-                self._selector.report_conflict(error)
-            raise
 
-    def _handle_entries(self, frame: Frame, is_current: bool) -> None:
-        selector = self._selector
-        if not (self._previous_checksum or is_current or selector.attempt.is_fallback):
-            raise UnverifiableEntriesError(f"not up to date with a leader, staleness_ns={frame.staleness_ns}")
-        commands, next_index, checksum = decode_entries(frame.payload, self._next_index, self._previous_checksum)
-        if not is_current:
-            self._check_source_history(commands, next_index)
-        if not self._commands:
-            self._queue_position = (self._next_index, self._previous_checksum)
-        # A signal handler runs only at a call or a loop, so none can raise between these two statements.
-        self._commands += commands
-        self._next_index, self._previous_checksum = next_index, checksum
-        self._received_entry_bytes += len(frame.payload)
-        self._commit_index = max(self._commit_index, frame.commit_index)
-        self._progress_time_s = time.monotonic()
-        selector.report_success()
-        if self._next_index > self._last_index:
-            self._disconnect()
-        elif (next_index > frame.commit_index and frame.staleness_ns / 1e9 > selector.max_staleness_s
-              and self._progress_time_s - self._stale_exit_time_s >= selector.probe_interval_s):
-            self._stale_exit_time_s = self._progress_time_s
-            raise TransportError(f"far behind the leader, staleness_ns={frame.staleness_ns}")
+def _encode_directories(archives: Iterable[str | os.PathLike[str]]) -> "ctypes.Array[ctypes.c_char_p]":
+    if isinstance(archives, (str, bytes, os.PathLike)):
+        raise TypeError(f"archives={archives!r} is one path, expected a list of them")
+    paths = [native.encode_text("archives", os.path.abspath(path)) for path in archives]
+    return (ctypes.c_char_p * (len(paths) + 1))(*paths)
 
-    def _check_source_history(self, commands: list[Command], next_index: int) -> None:
-        starts = [start for start in self._source_term_starts if start.log_index < next_index][-1:]
-        starts += [TermStart(last.log_index, last.term, last.checksum, last.term) for last in commands[-1:]]
-        if has_conflict(self._cluster_term_starts, starts):
-            raise NodeStaleError(f"its entry at index={next_index - 1} is not in the cluster's log")
 
-    def _handle_heartbeat(self, frame: Frame, is_current: bool) -> None:
-        selector, previous_index, staleness_s = self._selector, self._next_index - 1, frame.staleness_ns / 1e9
-        index, checksum, is_confirmed = decode_heartbeat(frame.payload)
-        if self._previous_checksum and index == previous_index and checksum != self._previous_checksum:
-            raise ChecksumError(f"the entry at index={index} belongs to another log")
-        if staleness_s > selector.max_staleness_s:
-            raise NodeStaleError(f"not up to date with a leader, staleness_ns={frame.staleness_ns}")
-        if not is_current:
-            return
-        self._commit_index = max(self._commit_index, frame.commit_index)
-        if frame.commit_index >= previous_index:
-            self._progress_time_s = time.monotonic()
-            selector.report_success()
-        elif (self._commit_index < previous_index
-              or time.monotonic() - self._progress_time_s >= selector.min_silence_timeout_s):
-            raise NodeBehindError(frame.commit_index, self._request_time_s - staleness_s if is_confirmed else -math.inf)
-
-    def _handle_failure(self, error: Exception) -> None:
-        self._disconnect()
-        self.last_error = self._selector.report_failure(error)
-
-    def _disconnect(self) -> None:
-        if self._connection is not None:
-            self._connection.close()
-            self._connection = None
+def _decode_commands(events_address: int, entry_ids_address: int, count: int) -> deque[Command]:
+    memory, create_tuple = native.MEMORY, tuple.__new__  # Command's constructor is an extra Python call for each entry.
+    events = native.EVENT.iter_unpack(memory[events_address : events_address + count * native.EVENT.size])
+    ids = native.ENTRY_ID.iter_unpack(memory[entry_ids_address : entry_ids_address + count * native.ENTRY_ID.size])
+    return deque([
+        create_tuple(Command, (index, term, timestamp_ns, session_id, sequence, memory[start : start + size], checksum))
+        for (index, timestamp_ns, session_id, sequence, start, size), (term, checksum) in zip(events, ids)
+    ])

@@ -12,7 +12,8 @@ import time
 from local_cluster import EXECUTABLE, TIMEOUT_S
 
 from flatlog.config import load_config
-from flatlog.protocol import HELLO
+
+HELLO_SIZE_BYTES = 24
 
 FRAME_HEADER = struct.Struct("<IH2x")
 SNAPSHOT_INFO_TYPE = 18
@@ -28,8 +29,8 @@ def read_frame(stream):
 class InterruptingHandler(socketserver.BaseRequestHandler):
     def handle(self):
         with contextlib.suppress(OSError, struct.error), socket.create_connection(self.server.node_address) as node:
-            node.sendall(self.request.recv(HELLO.size, socket.MSG_WAITALL))
-            self.request.sendall(node.recv(HELLO.size, socket.MSG_WAITALL))
+            node.sendall(self.request.recv(HELLO_SIZE_BYTES, socket.MSG_WAITALL))
+            self.request.sendall(node.recv(HELLO_SIZE_BYTES, socket.MSG_WAITALL))
             frame_type, frame = read_frame(self.request)
             node.sendall(frame)
             while frame_type != SNAPSHOT_INFO_TYPE:

@@ -176,11 +176,11 @@ def test_rejected_certificate_is_permission_denied(start_cluster, tmp_path, kill
 def test_certificate_of_another_node_is_refused(start_cluster):
     config = load_config(start_cluster(tls="true").config_path)
     config = dataclasses.replace(config, replicas=(dataclasses.replace(config.replicas[0], id=2),))
-    with pytest.raises(HandshakeError, match="subject.*node-1"):
+    with pytest.raises(HandshakeError, match="CN=node-2, not .CN=node-1"):
         next(Subscription(config))
 
 
 def test_wrong_cluster_id_is_reported(start_cluster):
     config = dataclasses.replace(load_config(start_cluster().config_path), cluster_id=1)
-    with Client(config, timeout_s=TIMEOUT_S) as client, pytest.raises(RefusedError, match="every replica.*cluster"):
+    with Client(config, timeout_s=TIMEOUT_S) as client, pytest.raises(RefusedError, match="reject.*cluster_id 1 "):
         client.execute_query(b"a")

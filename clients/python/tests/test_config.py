@@ -17,13 +17,20 @@ def test_file_with_bom_and_crlf_is_read(tmp_path):
     ("cluster_id = ", "Invalid value"),
     ('cluster_id = 7\ntls = "false"\n' + REPLICA, "tls='false' is not of type bool"),
     ("cluster_id = 7\n" + REPLICA.replace("7400", "70000"), "port=70000"),
-    ("cluster_id = 7\n" + REPLICA.replace("127.0.0.1", "node.invalid"), "not on loopback"),
-    ("cluster_id = 7\ntls = true\n" + REPLICA, "client.pem"),
+    ("cluster_id = 7\n" + REPLICA.replace("127.0.0.1", "node.invalid"), "not loopback"),
+    ("cluster_id = 7\ntls = true\n" + REPLICA, "ca.pem"),
 ])
 def test_invalid_file_is_refused_before_connecting(tmp_path, text, expected_message):
     (tmp_path / "cluster.toml").write_text(text)
     with pytest.raises(ConfigError, match=expected_message):
         Client(tmp_path / "cluster.toml")
+
+
+def test_config_object_with_unusual_text_reaches_the_library(tmp_path):
+    config = Config(7, (Node(1, "127.0.0.1", 7400, "a"),), tls_directory=tmp_path / 'é "\\\n')
+    with pytest.raises(ConfigError) as raised:
+        Client(config)
+    assert f"{config.tls_directory}/ca.pem" in str(raised.value)
 
 
 def test_missing_file_is_named(tmp_path):

@@ -2,11 +2,12 @@
 
 import dataclasses
 import math
+import multiprocessing
 import shutil
-import socket
 import struct
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 
 import pytest
@@ -14,47 +15,59 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from local_cluster import TIMEOUT_S, wait_until
-from scripted_node import Request, build_notice, build_reply, make_config, parse_request, serve_node
-from test_retries import DISCONNECT, OK, ScriptedLeader
+from scripted_node import RequestType, build_notice, build_reply, make_config, parse_request, serve_node
+from test_retries import DISCONNECT, OK, ScriptedLeader, answer_as_follower
 
-from flatlog import Client, HandshakeError, Node, Reason, Status, load_config
-from flatlog.connection import Connection, Connector
-from flatlog.errors import ProtocolError
-from flatlog.protocol import RequestType
+from flatlog import Client, Reason, Status, load_config
 
 
 def test_timeout_without_a_leader_is_a_refusal():
-    leader, is_serving = ScriptedLeader(OK), True
+    leader, resignation_notices, has_reported_resignation = ScriptedLeader(OK), [], threading.Event()
 
     def answer_frame(frame):
         """Stops serving with its first command, and leaves any later one unanswered."""
-        nonlocal is_serving
-        request = parse_request(frame)
-        if request.type == RequestType.WATCH_LEADER:
-            return build_notice(request, is_serving)
-        if request.type != RequestType.COMMAND:
+        if not leader.attempts:
             return leader(frame)
-        was_serving, is_serving = is_serving, False
-        notice = build_notice(Request(RequestType.WATCH_LEADER, 0, 0, 0, b""), is_serving=False)
-        return notice + leader(frame) if was_serving else b""
+        if parse_request(frame).type != RequestType.WATCH_LEADER:
+            return b""
+        if resignation_notices:  # The client asks again only once it has read the first notice.
+            has_reported_resignation.set()
+        resignation_notices.append(answer_as_follower(frame))
+        return resignation_notices[-1]
 
     with serve_node(answer_frame) as node, Client(make_config(node), timeout_s=TIMEOUT_S) as client:
         client.execute_command(b"a")
+        assert has_reported_resignation.wait(TIMEOUT_S)
         assert client.execute_commands([b"b"], timeout_s=0.2)[0].status is Status.NOT_LEADER
+
+
+def serve_successor(predecessor, node_id):
+    """Returns serve_node of a follower that leads once `predecessor` has had a request."""
+    leader = ScriptedLeader(OK)
+
+    def answer_frame(frame):
+        request = parse_request(frame)
+        if request.type != RequestType.WATCH_LEADER:
+            return leader(frame)
+        return build_notice(request, is_serving=bool(predecessor.attempts), term=1 + bool(predecessor.attempts))
+
+    return serve_node(answer_frame, node_id)
 
 
 def test_member_that_the_leader_announced_is_tried_after_the_leader_fails():
     first_leader = ScriptedLeader(OK)
-    with serve_node(ScriptedLeader(OK), 4) as added_node:
+    with serve_successor(first_leader, 4) as added_node:
         def answer_frame(frame):
+            request = parse_request(frame)
             if first_leader.attempts:
                 raise ConnectionError
-            reply = first_leader(frame)
-            notice = build_notice(Request(RequestType.WATCH_LEADER, 0, 0, 0, b""), members=[added_node])
-            return notice + reply if first_leader.attempts else reply
+            if request.type == RequestType.WATCH_LEADER:
+                return build_notice(request, members=[node, added_node])
+            return first_leader(frame)
 
         with serve_node(answer_frame) as node, Client(make_config(node)) as client:
             assert [client.execute_query(query).result for query in (b"a", b"b")] == [b"a", b"b"]
+    assert len(first_leader.attempts) == 1
 
 
 def test_session_of_a_previous_certificate_subject_is_replaced():
@@ -72,17 +85,68 @@ def test_session_of_a_previous_certificate_subject_is_replaced():
 
 
 def test_close_ends_a_connection_that_a_child_has_inherited():
-    local_socket, remote_socket = socket.socketpair()
-    with remote_socket, local_socket.dup():  # A child's descriptor is such a duplicate.
-        Connection(local_socket).close()
-        assert remote_socket.recv(1, socket.MSG_DONTWAIT) == b""
+    leader, handler_threads = ScriptedLeader(OK), set()
+
+    def answer_frame(frame):
+        handler_threads.add(threading.current_thread())
+        return leader(frame)
+
+    with serve_node(answer_frame) as node, Client(make_config(node), timeout_s=TIMEOUT_S) as client:
+        client.execute_command(b"a")
+        child = multiprocessing.get_context("fork").Process(target=time.sleep, args=(2 * TIMEOUT_S,))
+        child.start()
+        try:
+            client.close()
+            wait_until(lambda: not any(thread.is_alive() for thread in handler_threads))
+        finally:
+            child.kill()
+            child.join()
+
+
+def test_client_connects_at_its_first_call_and_registers_at_its_first_command():
+    leader, request_types = ScriptedLeader(OK), []
+
+    def answer_frame(frame):
+        request_types.append(parse_request(frame).type)
+        return leader(frame)
+
+    with serve_node(answer_frame) as node:
+        Client(make_config(node)).close()
+        with Client(make_config(node), timeout_s=TIMEOUT_S) as client:
+            time.sleep(0.2)
+            assert request_types == []
+            client.execute_query(b"a")
+            assert RequestType.REGISTER_SESSION not in request_types
+            client.execute_command(b"b")
+            assert RequestType.REGISTER_SESSION in request_types
+
+
+def test_garbage_collection_closes_the_session():
+    leader, is_closed = ScriptedLeader(OK), threading.Event()
+
+    def answer_frame(frame):
+        if parse_request(frame).type == RequestType.CLOSE_SESSION:
+            is_closed.set()
+        return leader(frame)
+
+    with serve_node(answer_frame) as node:
+        Client(make_config(node), timeout_s=TIMEOUT_S).execute_command(b"a")
+        assert is_closed.wait(TIMEOUT_S)
+
+
+def test_threads_that_share_a_client_get_their_own_results():
+    with serve_node(ScriptedLeader(OK)) as node, Client(make_config(node), timeout_s=TIMEOUT_S) as client:
+        batches = [[f"{batch} {number}".encode() for number in range(batch)] for batch in range(100)]
+        with ThreadPoolExecutor(8) as executor:
+            results = [[item.result for item in items] for items in executor.map(client.execute_commands, batches)]
+    assert results == batches
 
 
 def test_failover_skips_a_removed_replica():
-    removed_frames, first_leader = [], ScriptedLeader(OK, DISCONNECT)
+    removed_types, first_leader = [], ScriptedLeader(OK, DISCONNECT)
 
     def answer_as_removed(frame):
-        removed_frames.append(frame)
+        removed_types.append(parse_request(frame).type)
         raise ConnectionError
 
     def answer_frame(frame):
@@ -92,29 +156,30 @@ def test_failover_skips_a_removed_replica():
         return first_leader(frame)
 
     with serve_node(answer_frame) as node, serve_node(answer_as_removed, 2) as removed:
-        with serve_node(ScriptedLeader(OK), 3) as last_node, Client(make_config(node, removed, last_node)) as client:
+        with serve_successor(first_leader, 3) as last_node, Client(make_config(node, removed, last_node)) as client:
             assert [client.execute_query(query).result for query in (b"a", b"b")] == [b"a", b"b"]
-    assert removed_frames == []
+    assert set(removed_types) <= {RequestType.WATCH_LEADER}  # Before the first notice, every replica is asked.
 
 
 def test_leader_that_lacks_the_addition_of_a_known_voter_is_ignored():
-    leader, highest_used_id = ScriptedLeader(OK), 4
+    leader, outdated_notice_count = ScriptedLeader(OK), 0
 
     def answer_frame(frame):
         """After its first command, it has forgotten the addition of voter 4."""
-        nonlocal highest_used_id
+        nonlocal outdated_notice_count
         request = parse_request(frame)
-        if request.type == RequestType.COMMAND:
-            highest_used_id = 3
-        elif request.type != RequestType.WATCH_LEADER:
+        if request.type != RequestType.WATCH_LEADER:
             return leader(frame)
-        members = [node, dataclasses.replace(node, id=highest_used_id)]
-        notice = build_notice(Request(RequestType.WATCH_LEADER, 0, 0, 0, b""), True, 1, members, highest_used_id)
-        return notice + leader(frame) if request.type == RequestType.COMMAND else notice
+        outdated_notice_count += bool(leader.attempts)
+        highest_used_id = 3 if leader.attempts else 4
+        members = [node, dataclasses.replace(follower, id=highest_used_id)]
+        return build_notice(request, True, 1, members, highest_used_id)
 
-    with serve_node(answer_frame) as node, Client(make_config(node), timeout_s=TIMEOUT_S) as client:
-        client.execute_command(b"a")
-        assert client.execute_commands([b"b"], timeout_s=0.2)[0].status is Status.NOT_LEADER
+    with serve_node(answer_frame) as node, serve_node(answer_as_follower, 4) as follower:
+        with Client(make_config(node), timeout_s=TIMEOUT_S) as client:
+            client.execute_command(b"a")
+            wait_until(lambda: outdated_notice_count > 1)  # The client asks again only once it has read the first.
+            assert client.execute_commands([b"b"], timeout_s=0.2)[0].status is Status.NOT_LEADER
     assert len(leader.attempts) == 1
 
 
@@ -134,8 +199,8 @@ def test_slow_registration_is_not_repeated_while_the_leader_answers():
         assert client.execute_command(b"a").result == b"a"
 
 
-@pytest.mark.parametrize("session_timeout_ns, expected_count", [(10**12, 1), (10**6, 2)])
-def test_later_call_uses_an_abandoned_registration_unless_it_may_have_expired(session_timeout_ns, expected_count):
+@pytest.mark.parametrize("has_expired", [False, True])
+def test_later_call_uses_an_abandoned_registration_unless_it_has_expired(has_expired):
     leader, is_committed, registrations = ScriptedLeader(OK), threading.Event(), []
 
     def answer_frame(frame):
@@ -144,7 +209,9 @@ def test_later_call_uses_an_abandoned_registration_unless_it_may_have_expired(se
             registrations.append(request)
             if len(registrations) == 1:
                 is_committed.wait(TIMEOUT_S)
-                return build_reply(request, payload=struct.pack("<QQq", 9, 64, session_timeout_ns))
+                return build_reply(request, payload=struct.pack("<QQq", 9, 64, 10**6 if has_expired else 10**12))
+        if has_expired and request.session_id == 9:
+            return build_reply(request, Status.SESSION_EXPIRED)
         return leader(frame)
 
     with serve_node(answer_frame) as node, Client(make_config(node), timeout_s=TIMEOUT_S) as client:
@@ -155,37 +222,30 @@ def test_later_call_uses_an_abandoned_registration_unless_it_may_have_expired(se
             assert client.execute_commands([b"a"], timeout_s=0.02)[0].status is Status.NOT_LEADER
         is_committed.set()
         client.execute_query(b"reads the grant")
+        time.sleep(0.01)
+        client.execute_query(b"follows a keep-alive that is due")
         assert client.execute_command(b"b").result == b"b"
-    assert len(registrations) == expected_count
+    assert len(registrations) == 1 + has_expired
 
 
-def test_call_with_an_infinite_timeout_continues_a_dial(monkeypatch):
-    connect = Connector.connect
-    monkeypatch.setattr(Connector, "connect", lambda *arguments: time.sleep(0.5) or connect(*arguments))
-    with serve_node(ScriptedLeader(OK)) as node, Client(make_config(node)) as client:
+def test_call_with_an_infinite_timeout_continues_a_dial():
+    with serve_node(ScriptedLeader(OK), handshake_delay_s=0.5) as node, Client(make_config(node)) as client:
         client.execute_queries([b"a"], timeout_s=0.05)
         assert client.execute_query(b"b", timeout_s=math.inf).result == b"b"
 
 
-def test_calls_that_are_shorter_than_a_handshake_connect(monkeypatch):
-    connect = Connector.connect
-
-    def connect_slowly(connector, node, deadline_s):
-        time.sleep(0.3)
-        if time.monotonic() > deadline_s:
-            raise ProtocolError("the handshake did not finish")
-        return connect(connector, node, deadline_s)
-
-    monkeypatch.setattr(Connector, "connect", connect_slowly)
-    with serve_node(ScriptedLeader(OK)) as node, Client(make_config(node), timeout_s=0.1) as client:
-        wait_until(lambda: client.execute_queries([b"a"])[0].status is Status.OK)
+def test_calls_that_are_shorter_than_a_handshake_connect():
+    with serve_node(ScriptedLeader(OK), handshake_delay_s=0.3) as node:
+        with Client(make_config(node), timeout_s=0.1) as client:
+            wait_until(lambda: client.execute_queries([b"a"])[0].status is Status.OK)
 
 
 def test_timeout_keeps_the_connection_and_discards_the_late_reply():
     leader, has_timed_out, handler_threads = ScriptedLeader(OK), threading.Event(), set()
 
     def answer_frame(frame):
-        handler_threads.add(threading.current_thread())
+        if parse_request(frame).type == RequestType.COMMAND:
+            handler_threads.add(threading.current_thread())
         if parse_request(frame).payload == b"late":
             has_timed_out.wait(TIMEOUT_S)
         return leader(frame)
@@ -198,51 +258,10 @@ def test_timeout_keeps_the_connection_and_discards_the_late_reply():
     assert len(handler_threads) == 1
 
 
-def test_rejection_is_not_reported_while_another_replica_accepts(monkeypatch):
-    connect = Connector.connect
-
-    def reject_node_2(connector, node, deadline_s):
-        if node.id != 2:
-            return connect(connector, node, deadline_s)
-        time.sleep(0.02)
-        raise HandshakeError("another cluster")
-
-    monkeypatch.setattr(Connector, "connect", reject_node_2)
-    with serve_node(lambda frame: build_notice(parse_request(frame), is_serving=False)) as node:
-        with Client(make_config(node, dataclasses.replace(node, id=2)), timeout_s=0.05) as client:
+def test_rejection_is_not_reported_while_another_replica_accepts():
+    with serve_node(answer_as_follower) as node, serve_node(None, 2, 0.02, lambda: b"another cluster") as other_node:
+        with Client(make_config(node, other_node), timeout_s=0.05) as client:
             assert {client.execute_queries([b"a"])[0].status for _ in range(10)} == {Status.NOT_LEADER}
-
-
-def test_silent_name_server_delays_no_call(monkeypatch):
-    resolve, is_answering = socket.getaddrinfo, threading.Event()
-
-    def resolve_test_name(_, *arguments, **options):
-        assert is_answering.wait(TIMEOUT_S)
-        return resolve("127.0.0.1", *arguments, **options)
-
-    monkeypatch.setattr(socket, "getaddrinfo", resolve_test_name)
-    with serve_node(ScriptedLeader(OK, DISCONNECT, OK)) as node:
-        with Client(make_config(dataclasses.replace(node, host="localhost")), timeout_s=TIMEOUT_S) as client:
-            assert client.execute_queries([b"a"], timeout_s=0.05)[0].status is Status.NOT_LEADER
-            is_answering.set()
-            assert client.execute_query(b"b").result == b"b"
-            is_answering.clear()
-            assert client.execute_query(b"c").result == b"c"
-            is_answering.set()
-
-
-def test_link_local_address_keeps_its_scope_id(monkeypatch):
-    addresses = set()
-
-    def refuse_connection(_, address):
-        addresses.add(address)
-        raise ConnectionRefusedError(111, "Connection refused")
-
-    monkeypatch.setattr(socket.socket, "connect", refuse_connection)
-    with Client(dataclasses.replace(make_config(Node(1, "fe80::1%1", 7)), insecure=True)) as client:
-        while not addresses:
-            client.execute_queries([b"a"], timeout_s=0.05)
-    assert addresses == {("fe80::1", 7, 0, 1)}
 
 
 def expire_certificate(path, ca_key_path):
@@ -277,8 +296,10 @@ def test_only_a_valid_certificate_replaces_the_current_one(start_cluster, caplog
             Client(cluster.config_path, timeout_s=TIMEOUT_S, identity="subscriber") as renewed_client:
         for suffix in ("pem", "key"):
             shutil.copy(directory / f"client.{suffix}", directory / f"subscriber.{suffix}")
-        assert renewed_client.execute_queries([b"a"])[0].status is Status.OK
+        wait_until(lambda: renewed_client.execute_queries([b"a"])[0].status is Status.OK)
 
         expire_certificate(directory / "client.pem", next(cluster.config_path.parent.rglob("ca.key")))
+        # Any call passes the messages of all clients to the logger.
+        wait_until(lambda: renewed_client.execute_query(b"a") and "client.pem has expired" in caplog.text)
         assert client.execute_queries([b"a"])[0].status is Status.OK
-    assert "keeping the previous TLS certificates" in caplog.text and "expired" in caplog.text
+    assert "keeping the previous TLS certificates" in caplog.text

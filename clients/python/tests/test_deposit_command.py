@@ -3,11 +3,10 @@
 import subprocess
 
 from local_cluster import EXECUTABLE, TIMEOUT_S
-from scripted_node import CLUSTER_ID, build_reply, parse_request, serve_node
+from scripted_node import CLUSTER_ID, RequestType, build_reply, parse_request, serve_node
 from test_retries import INVALID, ScriptedLeader
 
 from flatlog.ledger import Code, decode_request
-from flatlog.protocol import RequestType
 
 
 def test_deposit_is_sent_without_an_id_only_on_request(tmp_path):

@@ -1,23 +1,19 @@
 """The retry and reporting rules, against scripted nodes."""
 
 import contextlib
-import dataclasses
 import itertools
-import queue
-import select
+import os
+import signal
 import socket
 import struct
 import threading
 import time
 
 import pytest
-from scripted_node import build_notice, build_reply, make_config, parse_request, serve_node
+from local_cluster import TIMEOUT_S, wait_until
+from scripted_node import RequestType, build_notice, build_reply, make_config, parse_request, serve_node
 
-from flatlog import Client, HandshakeError, Node, OutcomeUnknownError, RefusedError, Status
-from flatlog.connection import Connector
-from flatlog.errors import TransportTimeoutError
-from flatlog.leader_link import LeaderLink
-from flatlog.protocol import Channel, RequestType
+from flatlog import Client, Node, OutcomeUnknownError, Reason, RefusedError, Status
 
 DISCONNECT = "disconnect"
 SILENCE = "silence"
@@ -38,13 +34,31 @@ class ScriptedLeader:
             return build_reply(request, payload=struct.pack("<QQq", next(self._session_ids), 64, 10**12))
         if request.type == RequestType.WATCH_LEADER:
             return build_notice(request)
-        if request.type == RequestType.CLOSE_SESSION:
+        if request.type in (RequestType.CLOSE_SESSION, RequestType.KEEP_ALIVE):
             return build_reply(request)
         self.attempts.append(request)
         event = next(self._events)
         if event == DISCONNECT:
             raise ConnectionError
         return b"" if event == SILENCE else build_reply(request, event, request.payload if event is OK else b"")
+
+
+def run_in_child(function):
+    """Calls `function` after a fork, and asserts that it returns."""
+    if (process_id := os.fork()) == 0:
+        exit_status = 1
+        try:
+            signal.signal(signal.SIGALRM, signal.SIG_DFL)
+            signal.alarm(TIMEOUT_S)
+            function()
+            exit_status = 0
+        finally:
+            os._exit(exit_status)
+    assert os.waitpid(process_id, 0)[1] == 0
+
+
+def answer_as_follower(frame):
+    return build_notice(parse_request(frame), is_serving=False)
 
 
 @pytest.mark.parametrize("events, expected_status", [
@@ -92,111 +106,48 @@ def test_round_trip_above_three_election_timeouts_causes_no_retry():
     assert [request.payload for request in leader.attempts] == [b"a", b"b"]
 
 
-def test_silence_timeout_exceeds_a_tls_handshake_of_four_round_trips():
-    round_trip_s, leader = 0.2, ScriptedLeader(OK)
-
-    def answer_after_round_trip(frame):
-        time.sleep(round_trip_s)
-        return leader(frame)
-
-    with serve_node(answer_after_round_trip, handshake_delay_s=2 * round_trip_s) as node:
-        connector = Connector(make_config(node, election_timeout_s=0.05), Channel.CLIENT, "client")
-        link = LeaderLink(connector, {node.id: node})
-        deadline_s = time.monotonic() + 60
-        while link.connect(deadline_s) is None:
-            assert time.monotonic() < deadline_s
-        link.report_success()
-        link.disconnect()
-    assert link.get_silence_timeout_s() >= 5 * round_trip_s
-
-
 def test_first_connection_to_distant_replicas_needs_only_one_round():
+    handshake_ids = []
     with contextlib.ExitStack() as cleanup:
-        nodes = {node_id: cleanup.enter_context(serve_node(ScriptedLeader(OK), node_id, handshake_delay_s=4 * 0.32))
-                 for node_id in range(1, 6)}
-        config = make_config(*nodes.values(), election_timeout_s=0.1)
-        link = LeaderLink(Connector(config, Channel.CLIENT, "client"), nodes)
-        cleanup.callback(link.disconnect)
-        assert any(link.connect(time.monotonic() + 60) for _ in range(len(nodes)))
+        def start_node(node_id):
+            answer_frame = ScriptedLeader(OK) if node_id == 5 else answer_as_follower
+            return cleanup.enter_context(
+                serve_node(answer_frame, node_id, 4 * 0.32, lambda: handshake_ids.append(node_id) or b""))
+
+        with Client(make_config(*map(start_node, range(1, 6)), election_timeout_s=0.1), timeout_s=TIMEOUT_S) as client:
+            assert client.execute_command(b"a").result == b"a"
+    assert sorted(handshake_ids) == [1, 2, 3, 4, 5, 5]  # The leader also has the session's connection.
 
 
 @pytest.mark.parametrize("handshake_delay_s", [0, 0.5])
 def test_silent_replicas_do_not_delay_the_end_of_a_long_outage(handshake_delay_s):
     with contextlib.ExitStack() as cleanup:
-        follower = cleanup.enter_context(serve_node(lambda frame: build_notice(parse_request(frame), is_serving=False)))
-        silent_address = cleanup.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()
-        leader = cleanup.enter_context(serve_node(ScriptedLeader(OK), 4, handshake_delay_s))
-        nodes = [follower, Node(2, *silent_address), Node(3, *silent_address), leader]
-        connector = Connector(make_config(*nodes, election_timeout_s=0.05), Channel.CLIENT, "client")
-        link = LeaderLink(connector, {node.id: node for node in nodes})
-        cleanup.callback(link.disconnect)
-        for _ in range(10 * len(nodes)):
-            link.report_failure(TransportTimeoutError("no reply"))
-        deadline_s = time.monotonic() + 15
-        while link.connect(deadline_s) is None:
-            assert time.monotonic() < deadline_s
+        leader, outage_end = ScriptedLeader(OK), threading.Event()
+        follower = cleanup.enter_context(serve_node(answer_as_follower))
+        silent_nodes = [Node(node_id, *cleanup.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname())
+                        for node_id in (2, 3)]
+        node = cleanup.enter_context(
+            serve_node(lambda frame: leader(frame) if outage_end.is_set() else b"", 4, handshake_delay_s))
+        with Client(make_config(follower, *silent_nodes, node, election_timeout_s=0.05)) as client:
+            assert client.execute_commands([b"a"], timeout_s=2)[0].status is NOT_LEADER
+            outage_end.set()
+            assert client.execute_command(b"b", timeout_s=15).result == b"b"
 
 
-def test_unanswered_connect_is_repeated_within_one_dial():
-    """The dial times out before the kernel's first SYN retransmission. Under load, it may miss even the repeats."""
-    for _ in range(5):
-        with socket.create_server(("127.0.0.1", 0), backlog=0) as server:
-            node = Node(1, *server.getsockname())
-            connector = Connector(make_config(node), Channel.CLIENT, "client")
-            with socket.create_connection(server.getsockname()):  # Fills the backlog, so that SYNs are dropped.
-                accept_timer = threading.Timer(0.1, lambda: server.accept()[0].close())
-                accept_timer.start()
-                with pytest.raises(TransportTimeoutError):
-                    connector.connect(node, time.monotonic() + 0.9)
-                accept_timer.join()
-            if select.select([server], [], [], 0)[0]:
-                return
-    pytest.fail("no connect was repeated in 5 dials")
+def test_corrected_rejection_is_not_reported_after_an_idle_time():
+    refusal, is_accepted = b"the previous certificate is rejected", threading.Event()
+    leader = ScriptedLeader(OK)
 
+    def answer_frame(frame):
+        is_accepted.set()
+        return leader(frame)
 
-def test_repeat_of_a_rejected_dial_is_not_awaited(monkeypatch):
-    with serve_node(ScriptedLeader(OK)) as node:
-        connector = Connector(make_config(node, election_timeout_s=0.05), Channel.CLIENT, "client")
-        link = LeaderLink(connector, {node.id: node})
-        for _ in range(10):
-            link.report_failure(TransportTimeoutError("no reply"))
-        answers, dial_threads = threading.Semaphore(0), queue.SimpleQueue()
-
-        def reject_on_release(*_):
-            dial_threads.put(threading.current_thread())
-            answers.acquire(timeout=20)
-            raise HandshakeError("the previous certificate is rejected")
-
-        monkeypatch.setattr(connector, "connect", reject_on_release)
-        for _ in range(2):
-            assert link.connect(time.monotonic() + 60) is None
-            dial_thread = dial_threads.get(timeout=60)
-            dial_thread.join(0.1)
-            assert dial_thread.is_alive()
-            answers.release()
-            dial_thread.join()
-
-
-def test_rejection_of_a_background_dial_is_not_reported_later(monkeypatch):
-    with serve_node(ScriptedLeader(OK)) as node:
-        connector = Connector(make_config(node, election_timeout_s=0.05), Channel.CLIENT, "client")
-        link = LeaderLink(connector, {node.id: node})
-        for _ in range(10):
-            link.report_failure(TransportTimeoutError("no reply"))
-        partition_end, dial_threads = threading.Event(), queue.SimpleQueue()
-
-        def reject_after_partition(*_):
-            dial_threads.put(threading.current_thread())
-            partition_end.wait(60)
-            raise HandshakeError("the previous certificate is rejected")
-
-        with monkeypatch.context() as patch:
-            patch.setattr(connector, "connect", reject_after_partition)
-            assert link.connect(time.monotonic() + 60) is None
-        partition_end.set()
-        dial_threads.get(timeout=60).join()
-        assert any(link.connect(time.monotonic() + 60) for _ in range(3))
-        link.disconnect()
+    with serve_node(answer_frame, get_refusal=lambda: refusal) as node, Client(make_config(node)) as client:
+        [completion] = client.execute_commands([b"a"], timeout_s=TIMEOUT_S)
+        assert completion.reason is Reason.PERMISSION_DENIED and refusal.decode() in completion.detail
+        refusal = b""
+        assert is_accepted.wait(TIMEOUT_S)
+        assert client.execute_command(b"b", timeout_s=TIMEOUT_S).result == b"b"
 
 
 def test_timeout_of_a_query_is_a_refusal():
@@ -216,9 +167,50 @@ def test_timeout_refuses_the_commands_beyond_the_window_and_later_commands_get_n
 
 
 def test_silent_leader_is_replaced():
-    with serve_node(ScriptedLeader(SILENCE)) as first, serve_node(ScriptedLeader(OK), 2) as second:
+    first_leader, second_leader = ScriptedLeader(SILENCE), ScriptedLeader(OK)
+
+    def answer_as_successor(frame):
+        request = parse_request(frame)
+        if request.type != RequestType.WATCH_LEADER:
+            return second_leader(frame)
+        wait_until(lambda: first_leader.attempts)
+        return build_notice(request, term=2)
+
+    with serve_node(first_leader) as first, serve_node(answer_as_successor, 2) as second:
         with Client(make_config(first, second, election_timeout_s=0.05)) as client:
             assert client.execute_command(b"a").result == b"a"
+    assert second_leader.attempts == first_leader.attempts[:1]
+
+
+def test_timeout_restarts_whenever_a_request_finishes():
+    leader = ScriptedLeader(OK)
+
+    def answer_slowly(frame):
+        time.sleep(0.1)
+        return leader(frame)
+
+    with serve_node(answer_slowly) as node, Client(make_config(node)) as client:
+        client.execute_command(b"a")
+        assert {completion.status for completion in client.execute_commands([b"b"] * 30, timeout_s=2)} == {OK}
+
+
+def test_requests_above_the_limit_of_an_overloaded_leader_are_refused_without_a_send():
+    leader = ScriptedLeader(OK)
+
+    def answer_as_overloaded(frame):
+        request = parse_request(frame)
+        if request.type != RequestType.COMMAND:
+            return leader(frame)
+        leader(frame)
+        return build_reply(request, payload=request.payload, request_interval=2**16 - 1)
+
+    commands = [bytes([number]) for number in range(200)]
+    with serve_node(answer_as_overloaded) as node, Client(make_config(node), window_size=1) as client:
+        completions = client.execute_commands(commands)
+    assert {(completion.status, completion.reason) for completion in completions} == {
+        (OK, Reason.NONE), (BUSY, Reason.QUEUE_FULL)}
+    applied_commands = [command for command, completion in zip(commands, completions) if completion.result == command]
+    assert [request.payload for request in leader.attempts] == applied_commands
 
 
 def test_redirect_leaves_no_outcome_unknown():
@@ -264,21 +256,18 @@ def test_invalid_command_raises_before_any_send(command, expected_error):
     assert not leader.attempts
 
 
-def test_client_refuses_calls_from_a_child_process(monkeypatch):
-    with serve_node(ScriptedLeader(OK)) as node, Client(make_config(node)) as client:
-        monkeypatch.setattr("os.getpid", lambda: -1)
-        with pytest.raises(ValueError, match="fork"):
-            client.execute_command(b"a")
+def test_client_refuses_calls_from_a_child_process():
+    leader = ScriptedLeader(OK)
+    with serve_node(leader) as node, Client(make_config(node)) as client:
+        client.execute_command(b"a")
 
+        def use_inherited_client():
+            with pytest.raises(ValueError, match="fork"):
+                client.execute_command(b"b")
+            client.close()
+            with Client(make_config(node)) as new_client:
+                new_client.execute_command(b"c")
 
-def test_silent_address_does_not_hide_the_next_one(monkeypatch):
-    resolve = socket.getaddrinfo
-    with serve_node(ScriptedLeader(OK)) as node, socket.create_server(("127.0.0.2", node.port)):
-        def resolve_test_name(host, *arguments, **options):
-            hosts = ["127.0.0.2", "127.0.0.1"] if host == "node.test" else [host]
-            return [address for numeric_host in hosts for address in resolve(numeric_host, *arguments, **options)]
-
-        monkeypatch.setattr(socket, "getaddrinfo", resolve_test_name)
-        config = make_config(dataclasses.replace(node, host="node.test"), election_timeout_s=0.1)
-        with Client(dataclasses.replace(config, insecure=True), timeout_s=60) as client:
-            assert client.execute_command(b"a").result == b"a"
+        run_in_child(use_inherited_client)
+        client.execute_command(b"d")
+    assert [(attempt.session_id, attempt.payload) for attempt in leader.attempts] == [(1, b"a"), (2, b"c"), (1, b"d")]

@@ -2,15 +2,16 @@
 
 import contextlib
 import signal
+import subprocess
 import sys
 import threading
 
 import pytest
-from scripted_node import make_config, parse_request, serve_node
-from test_retries import OK, ScriptedLeader
+from local_cluster import TIMEOUT_S
+from scripted_node import RequestType, make_config, parse_request, serve_node
+from test_retries import OK, ScriptedLeader, answer_as_follower
 
 from flatlog import Client, Subscription
-from flatlog.protocol import RequestType
 
 
 @contextlib.contextmanager
@@ -68,3 +69,46 @@ def test_close_in_handler_ends_a_subscription(start_cluster):
         assert list(subscription) == []
     finally:
         signal.signal(signal.SIGALRM, previous_handler)
+
+
+@pytest.mark.parametrize("is_sent_to_another_thread", [False, True])
+def test_keyboard_interrupt_ends_a_call_and_its_retries(is_sent_to_another_thread):
+    leader, is_serving = ScriptedLeader(OK), False
+
+    def send_signal():
+        thread = threading.current_thread() if is_sent_to_another_thread else threading.main_thread()
+        signal.pthread_kill(thread.ident, signal.SIGALRM)
+
+    previous_handler = signal.signal(signal.SIGALRM, signal.default_int_handler)
+    with serve_node(lambda frame: (leader if is_serving else answer_as_follower)(frame)) as node:
+        with Client(make_config(node), timeout_s=TIMEOUT_S) as client:
+            with pytest.raises(KeyboardInterrupt):
+                threading.Timer(0.1, send_signal).start()
+                client.execute_commands([b"a"] * 1000)
+            signal.signal(signal.SIGALRM, previous_handler)
+            is_serving = True
+            assert client.execute_command(b"b").result == b"b"
+    assert [request.payload for request in leader.attempts] == [b"b"]
+
+
+EXITING_PROGRAM = """
+import atexit, sys, threading
+atexit.register(lambda: print(Ledger(Client(sys.argv[1], timeout_s=60)).get_balance(1).available))
+from flatlog import Client, Ledger, Subscription
+
+def execute_commands():
+    while True:
+        client.execute_commands([b"a"] * 100)
+
+client = Client(sys.argv[1], timeout_s=60)
+threading.Thread(target=execute_commands, daemon=True).start()
+threading.Thread(target=lambda: list(Subscription(sys.argv[1])), daemon=True).start()
+idle_client = Client(sys.argv[1], timeout_s=60)
+Ledger(idle_client).deposit(1, 5)
+"""
+
+
+def test_process_exits_while_daemon_threads_are_in_calls(start_cluster):
+    command = [sys.executable, "-c", EXITING_PROGRAM, start_cluster(tls="true").config_path]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert (process.returncode, process.stdout, process.stderr) == (0, "5\n", "")
