@@ -12,7 +12,7 @@ ArrivalSchedule::ArrivalSchedule(const Workload& workload, const GroupPlan& plan
 double ArrivalSchedule::draw_offset_ns(const Phase& phase, const PhaseShare& share, FastRandom& random) {
   const double interval_ns = kSecond / phase.rate;
   if (phase.arrival == Arrival::kPoisson) {
-    arrival_count_ -= std::log1p(-random.draw_fraction());
+    arrival_count_ -= std::log(1 - random.draw_fraction());
     return arrival_count_ / share.fraction * interval_ns;
   }
   const std::vector<std::uint32_t>& offsets = share.cycle_offsets;

@@ -9,7 +9,7 @@
 
 namespace flatlog::bench {
 
-// SplitMix64: about 1 ns per word, which matters when it fills every payload.
+// SplitMix64.
 class FastRandom {
  public:
   explicit FastRandom(std::uint64_t seed) : state_(seed) {}
