@@ -89,10 +89,14 @@ class SourceTable {
 
     // Returns kWayCount if no way has the source.
     [[nodiscard]] std::size_t find_way(std::uint64_t id_low) const {
+      const auto has_source = [&](std::size_t way) { return (keys[way] ^ id_low) << (64 - kSourceBits) == 0; };
+      // Up to a few thousand sources, most are alone in their set.
+      if (has_source(0)) [[likely]] {
+        return 0;
+      }
       std::size_t match = kWayCount;
-#pragma GCC unroll 8
-      for (std::size_t way = kWayCount; way-- > 0;)
-        match = (keys[way] ^ id_low) << (64 - kSourceBits) == 0 ? way : match;
+#pragma GCC unroll 7
+      for (std::size_t way = kWayCount; --way > 0;) match = has_source(way) ? way : match;
       return match;
     }
   };
