@@ -135,4 +135,8 @@ inline std::optional<Entry> take_entry(Bytes& bytes) {
 // Returns whether `entry` is intact, well-formed and the successor of `previous`.
 bool verify_entry(const Entry& entry, const EntryId& previous);
 
+// Returns the longest prefix of `entries` that consists of whole commands of the term of `previous`, which verify_entry
+// accepts as its successors, and whose padding is zero.
+Bytes find_verified_commands(Bytes entries, EntryId previous);
+
 }  // namespace flatlog

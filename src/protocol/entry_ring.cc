@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/optimistic_read.h"
-
 namespace flatlog {
 namespace {
 
@@ -39,21 +37,30 @@ EntryRing::Copy EntryRing::copy_entries(Index first_index, Index last_index, Mut
   return {size_bytes, last_index};
 }
 
-Bytes EntryRing::get_entries(Index first_index) const {
-  const std::uint64_t position = get_position(first_index);
-  const std::size_t offset = get_offset(position);
-  const std::size_t contiguous_bytes = std::max(capacity_bytes_ - offset, get_position(first_index + 1) - position);
-  return buffer_.subspan(offset, std::min(contiguous_bytes, end_position_ - position));
-}
-
-// Loads, because the processor drops most prefetch instructions of so dense a loop.
 void EntryRing::preload_entries(Index first_index, std::size_t entry_count) const {
   for (Index index = first_index; index < first_index + entry_count; ++index) {
-    const std::byte* bytes = &buffer_[get_offset(get_position(index))];
-    for (const std::size_t offset :
-         {std::size_t{0}, sizeof(EntryHeader), sizeof(EntryHeader) + kPrefetchedPayloadBytes - 1})
-      load_optimistically<std::uint8_t>(bytes + offset);
+    load_optimistically<std::uint8_t>(&preload_header(index));
   }
+}
+
+void EntryRing::append_entries(Bytes entries) {
+  CHECK_LE(entries.size(), kMaxAppendedBytes);
+  if (end_position_ + entries.size() - first_position_ > capacity_bytes_) evict_entries(entries.size());
+  const std::size_t offset = get_offset(end_position_);
+  copy_bytes(buffer_.subspan(offset), entries);
+  if (offset + entries.size() > capacity_bytes_) copy_bytes(buffer_, entries.subspan(capacity_bytes_ - offset));
+
+  Index index = last_id_.index;
+  const std::uint64_t start_position = end_position_;
+  for (std::size_t size_bytes = 0; size_bytes < entries.size();) {
+    size_bytes += get_entry_size(load_payload_size(entries.subspan(size_bytes)));
+    get_position_slot(++index + 1).store(start_position + size_bytes, std::memory_order_relaxed);
+  }
+  end_position_ += entries.size();
+  last_id_ = get_entry(index).get_id();
+  CHECK(last_id_.index == index && get_position(index + 1) == end_position_);
+  prefetcher_.prefetch_range(buffer_.first(capacity_bytes_), end_position_, end_position_ + capacity_bytes_);
+  prefetch_for_write(&get_position_slot(index + kPositionPrefetchDistance));
 }
 
 Index EntryRing::find_last_fitting(Index first_index, Index last_index, std::size_t size_bytes) const {

@@ -2,9 +2,11 @@
 
 #include <atomic>
 #include <cstdint>
+#include <new>
 #include <span>
 
 #include "base/arena.h"
+#include "base/optimistic_read.h"
 #include "base/prefetch.h"
 #include "protocol/entry.h"
 
@@ -18,6 +20,8 @@ class EntryRing {
     std::size_t size_bytes = 0;  // 0 if the entries are absent, or were evicted or truncated during the copy.
     Index last_index = 0;
   };
+
+  static constexpr std::size_t kMaxAppendedBytes = kMaxEntryBytes;
 
   // `capacity_bytes` is a power of two of at least 4 * kMaxEntryBytes.
   EntryRing(Arena& arena, std::size_t capacity_bytes);
@@ -45,14 +49,24 @@ class EntryRing {
   [[nodiscard]] EntryId get_entry_id(Index index) const;
 
   // Precondition: get_first_index() <= index <= get_last_index().
-  [[nodiscard]] Entry get_entry(Index index) const {
-    const Bytes bytes = buffer_.subspan(get_offset(get_position(index)));
-    return {bytes.data(), load_payload_size(bytes)};
+  [[nodiscard]] Entry get_entry(Index index) const { return {get_header(index), get_payload(get_header(index))}; }
+  // The same without a copy.
+  [[nodiscard]] const EntryHeader& get_header(Index index) const {
+    return *std::launder(reinterpret_cast<const EntryHeader*>(&buffer_[get_offset(get_position(index))]));
   }
-
-  // Returns the entries from `first_index` in wire format, up to the last one or to where the ring wraps. The
-  // span can end within an entry, but not within the first. Precondition: as for get_entry.
-  [[nodiscard]] Bytes get_entries(Index first_index) const;
+  // As get_header, and loads the start of the payload into the cache. The processor would drop most prefetch
+  // instructions of a dense loop.
+  [[nodiscard]] const EntryHeader& preload_header(Index index) const {
+    const EntryHeader& header = get_header(index);
+    const auto* payload = reinterpret_cast<const std::byte*>(&header + 1);
+    load_optimistically<std::uint8_t>(payload);
+    load_optimistically<std::uint8_t>(payload + kPrefetchedPayloadBytes - 1);
+    return header;
+  }
+  // Precondition: `header` is from get_header.
+  static Bytes get_payload(const EntryHeader& header) {
+    return {reinterpret_cast<const std::byte*>(&header + 1), header.payload_size_bytes};
+  }
 
   // As preload_entries for the entry at `index`, if there is one, without waiting for it.
   void prefetch_entry(Index index) const {
@@ -77,6 +91,9 @@ class EntryRing {
 
   // Precondition: `header` is complete and follows the last entry, and get_free_bytes() suffices.
   void append_entry(const EntryHeader& header, Bytes payload);
+
+  // The same for whole entries in wire format. Precondition: they take at most kMaxAppendedBytes.
+  void append_entries(Bytes entries);
 
   // Makes the appended entries visible to other threads.
   void publish_entries() {

@@ -72,6 +72,14 @@ class ReplicatedLog {
     last_timestamp_ns_ = header.timestamp_ns;
     if (header.type != EntryType::kCommand) apply_control_entry(header, payload);
   }
+  // The same for a result of find_verified_commands that is not empty. Within a term, no entry states a higher commit
+  // index than the last.
+  void append_commands(Bytes entries) {
+    ring_.append_entries(entries);
+    const EntryHeader& last = ring_.get_header(get_last_index());
+    advance_commit(last.index - last.commit_distance);
+    last_timestamp_ns_ = last.timestamp_ns;
+  }
   void advance_commit(Index index) {
     if (index > commit_index_) commit_index_ = index;
   }

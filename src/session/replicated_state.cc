@@ -94,8 +94,8 @@ inline void ReplicatedState::begin_entry(const EntryHeader& header) {
   begin_entry(header);
   switch (header.type) {
     case EntryType::kCommand:
-      execute_command(entry, results_.front());
-      store_result(header, results_.front());
+      execute_command(header, entry.payload, results_.front());
+      store_result(results_.front());
       break;
     case EntryType::kMembership:
       membership_ = load_struct<Membership>(entry.payload);
@@ -131,50 +131,53 @@ inline void ReplicatedState::begin_entry(const EntryHeader& header) {
   const Index first_index = progress_.applied_id.index + 1;
   std::size_t count = 0;
   for (; count < max_count; ++count) {
-    const Entry entry = ring.get_entry(first_index + count);
-    if (entry.header.type != EntryType::kCommand) break;
+    const EntryHeader& header = ring.get_header(first_index + count);
+    if (header.type != EntryType::kCommand) break;
     ring.prefetch_entry(first_index + count + (2 * kPrefetchGroupSize));
-    begin_entry(entry.header);
-    execute_command(entry, results_[count]);
+    begin_entry(header);
+    execute_command(header, EntryRing::get_payload(header), results_[count]);
   }
-  for (std::size_t offset = 0; offset < count; ++offset) {
-    store_result(ring.get_entry(first_index + offset).header, results_[offset]);
-  }
-  return std::span(results_).first(count);
+  const std::span<const CommandResult> results = std::span(results_).first(count);
+  for (const CommandResult& result : results) store_result(result);
+  return results;
 }
 
-inline void ReplicatedState::execute_command(const Entry& entry, CommandResult& result) {
-  const EntryHeader& header = entry.header;
+inline void ReplicatedState::execute_command(const EntryHeader& header, Bytes command, CommandResult& result) {
+  // Admission guarantees that the session is open and that the number is new and within its window.
+  const Session* session = sessions_.find_session(header.session_id);
+  CHECK(session != nullptr && header.mark_distance < session->replicated.window_size);
+  CHECK(header.sequence - header.mark_distance >= session->replicated.mark);
+  result.session = session;
+  result.slot = &sessions_.get_window_slot(*session, header.sequence);
+  prefetch_for_write(result.slot);
+  sessions_.advance_window(*session, header.sequence - header.mark_distance, header.sequence);
   result.timestamp_ns = header.timestamp_ns;
+  std::size_t size_bytes = 0;
   try {
-    result.size_bytes = state_machine_->apply_command(
-        {header.index, header.timestamp_ns, header.session_id, header.sequence}, entry.payload, result.bytes);
-    check_result_size(result.size_bytes);
+    size_bytes = state_machine_->apply_command({header.index, header.timestamp_ns, header.session_id, header.sequence},
+                                               command, result.bytes);
+    check_result_size(size_bytes);
   } catch (...) {
     throw_apply_failure(header, "apply_command");
   }
+  result.outcome = {header.sequence, header.index, header.payload_checksum, static_cast<std::uint32_t>(size_bytes)};
 }
 
-inline void ReplicatedState::store_result(const EntryHeader& header, const CommandResult& result) {
-  // Admission guarantees that the session is open and that the number is new and within its window.
-  Session* session = sessions_.find_session(header.session_id);
-  CHECK(session != nullptr && header.mark_distance < session->replicated.window_size);
-  CHECK(header.sequence - header.mark_distance >= session->replicated.mark);
-  CHECK(sessions_.find_result(*session, header.sequence) == nullptr);
-  WindowSlot& slot = sessions_.edit_window_slot(*session, header.sequence);
-  sessions_.advance_window(*session, header.sequence - header.mark_distance, header.sequence);
-  slot.outcome = {header.sequence, header.index, header.payload_checksum,
-                  static_cast<std::uint32_t>(result.size_bytes)};
+inline void ReplicatedState::store_result(const CommandResult& result) {
+  CHECK(!SessionTable::has_result(*result.slot, result.session->replicated, result.outcome.sequence));
+  WindowSlot& slot = sessions_.edit_window_slot(*result.slot);
+  slot.outcome = result.outcome;
   // Copies of constant size, of which the first fills the slot's first cache line.
   constexpr std::size_t kHalfBytes = kMaxResultBytes / 2;
   std::memcpy(slot.result.data(), result.bytes.data(), kHalfBytes);
-  if (result.size_bytes > kHalfBytes) std::memcpy(&slot.result[kHalfBytes], &result.bytes[kHalfBytes], kHalfBytes);
+  if (result.get_size_bytes() > kHalfBytes)
+    std::memcpy(&slot.result[kHalfBytes], &result.bytes[kHalfBytes], kHalfBytes);
   progress_.result_checksum = compute_checksum(result.get_bytes(), progress_.result_checksum);
   last_result_slot_ = &slot;
 }
 
 // The state may be partly changed, and skipping a committed entry would fork the state, so the instance must stop.
-[[gnu::noinline, gnu::cold]] void ReplicatedState::throw_apply_failure(EntryHeader header,
+[[gnu::noinline, gnu::cold]] void ReplicatedState::throw_apply_failure(const EntryHeader& header,
                                                                        const char* method_name) const {
   const std::string origin = header.type == EntryType::kCommand
                                  ? fmt::format(" (session_id={} sequence={})", header.session_id, header.sequence)
@@ -240,10 +243,24 @@ std::size_t ReplicatedState::prefetch_entries(Bytes& entries) const {
     sessions_.prefetch_window_slot(entry->header.session_id, entry->header.sequence);
     prefetch_group_[command_count++] = {entry->payload.data(), entry->payload.size()};
   }
-  if (progress_.settings.state_machine_id != 0) {
-    state_machine_->prefetch_commands(std::span(prefetch_group_).first(command_count));
-  }
+  prefetch_group(command_count);
   return entry_count;
+}
+
+// The positions of the entries are known, so the misses of their headers overlap.
+void ReplicatedState::prefetch_commands(const EntryRing& ring, Index first_index, std::size_t count) const {
+  CHECK_LE(count, prefetch_group_.size());
+  std::size_t command_count = 0;
+  for (Index index = first_index; index < first_index + count; ++index) {
+    const EntryHeader& header = ring.preload_header(index);
+    if (header.type == EntryType::kCommand) prefetch_group_[command_count++] = EntryRing::get_payload(header);
+  }
+  prefetch_group(command_count);
+}
+
+void ReplicatedState::prefetch_group(std::size_t command_count) const {
+  if (progress_.settings.state_machine_id == 0) return;
+  state_machine_->prefetch_commands(std::span(prefetch_group_).first(command_count));
 }
 
 [[gnu::noinline]] void ReplicatedState::apply_settings(const ClusterSettings& settings) {

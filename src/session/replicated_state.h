@@ -22,10 +22,13 @@ struct StateLimits {
 
 struct CommandResult {
   std::array<std::byte, kMaxResultBytes> bytes{};
-  std::size_t size_bytes = 0;
+  WindowSlot::Outcome outcome;
   Nanoseconds timestamp_ns = 0;  // Of the command's entry.
+  const Session* session = nullptr;
+  const WindowSlot* slot = nullptr;
 
-  [[nodiscard]] Bytes get_bytes() const { return Bytes(bytes).first(size_bytes); }
+  [[nodiscard]] std::size_t get_size_bytes() const { return outcome.result_size_bytes; }
+  [[nodiscard]] Bytes get_bytes() const { return Bytes(bytes).first(get_size_bytes()); }
 };
 
 // Everything that is a function of the committed log, and therefore the content of a snapshot.
@@ -58,6 +61,8 @@ class ReplicatedState {
 
   // Prefetches for the first kPrefetchGroupSize of `entries`, and removes them. Returns their count.
   std::size_t prefetch_entries(Bytes& entries) const;
+  // The same for apply_commands, and `count` entries of `ring`. Precondition: count <= kPrefetchGroupSize.
+  void prefetch_commands(const EntryRing& ring, Index first_index, std::size_t count) const;
 
   void save_snapshot(SnapshotOutput& output) const;
   // If has_tables, the methods that take a view may run on any thread, at the same time as all but load_snapshot.
@@ -139,10 +144,11 @@ class ReplicatedState {
   };
 
   void begin_entry(const EntryHeader& header);
-  void execute_command(const Entry& entry, CommandResult& result);
-  void store_result(const EntryHeader& header, const CommandResult& result);
+  void execute_command(const EntryHeader& header, Bytes command, CommandResult& result);
+  void store_result(const CommandResult& result);
+  void prefetch_group(std::size_t command_count) const;
   // Precondition: an exception is being handled.
-  [[noreturn]] void throw_apply_failure(EntryHeader header, const char* method_name) const;
+  [[noreturn]] void throw_apply_failure(const EntryHeader& header, const char* method_name) const;
   SessionId apply_registration(const Entry& entry);
   void check_results(const EntryHeader& header);
   void apply_settings(const ClusterSettings& settings);

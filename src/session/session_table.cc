@@ -133,7 +133,7 @@ void SessionTable::load_session(SnapshotInput& input) {
                   session.replicated.id);
     }
     advance_window(session, session.replicated.mark, outcome.sequence);
-    WindowSlot& slot = edit_window_slot(session, outcome.sequence);
+    WindowSlot& slot = edit_window_slot(get_window_slot(session, outcome.sequence));
     slot.outcome = outcome;
     input.read_bytes(std::span(slot.result).first(outcome.result_size_bytes));
   }

@@ -80,9 +80,9 @@ class SessionTable {
   [[nodiscard]] WindowSlot& get_window_slot(const Session& session, Sequence sequence) const {
     return get_unrecorded_row(window_slots_, get_window_index(session, sequence));
   }
-  // For the result of `sequence`.
-  [[nodiscard]] WindowSlot& edit_window_slot(const Session& session, Sequence sequence) {
-    return window_slots_.edit_row(get_window_index(session, sequence));
+  // For a result.
+  [[nodiscard]] WindowSlot& edit_window_slot(const WindowSlot& slot) {
+    return window_slots_.edit_row(&slot - window_slots_.get_rows().data());
   }
   // For an applied command.
   void advance_window(const Session& session, Sequence mark, Sequence sequence) {
@@ -91,6 +91,10 @@ class SessionTable {
     row.end_sequence = std::max(row.end_sequence, sequence + 1);
   }
 
+  // The index excludes a result that an earlier owner of the page left.
+  static bool has_result(const WindowSlot& slot, const Session::Replicated& session, Sequence sequence) {
+    return slot.outcome.sequence == sequence && slot.outcome.index > session.registration_index;
+  }
   // Returns the slot of `sequence` if it holds that command's result, and otherwise null.
   [[nodiscard]] const WindowSlot* find_result(const Session& session, Sequence sequence) const {
     const WindowSlot& slot = get_window_slot(session, sequence);
@@ -143,10 +147,6 @@ class SessionTable {
   template <typename Row>
   static Row& get_unrecorded_row(const Table<Row>& table, std::size_t index) {
     return const_cast<Row&>(table[index]);  // NOLINT(cppcoreguidelines-pro-type-const-cast)
-  }
-  // The index excludes a result that an earlier owner of the page left.
-  static bool has_result(const WindowSlot& slot, const Session::Replicated& session, Sequence sequence) {
-    return slot.outcome.sequence == sequence && slot.outcome.index > session.registration_index;
   }
   [[nodiscard]] Session* find_in_slot(SessionId id, std::size_t slot_index) const {
     return slot_index < sessions_.get_capacity() && sessions_[slot_index].replicated.id == id

@@ -154,11 +154,11 @@ void ReplyRouter::pop_query(const Requester& requester) {
 }
 
 inline std::size_t ReplyRouter::complete_commands(const Deferred& run, std::span<const CommandResult> results) {
-  const std::size_t size_bytes = results.front().size_bytes;
+  const std::size_t size_bytes = results.front().get_size_bytes();
   const std::size_t max_count = std::min<std::size_t>(run.requester.request_count, results.size());
   Requester requester = run.requester;
   std::size_t count = 1;
-  while (count < max_count && results[count].size_bytes == size_bytes) ++count;
+  while (count < max_count && results[count].get_size_bytes() == size_bytes) ++count;
   requester.request_count = count;
   if (count == 1) {
     send_or_hold_reply(requester, run.index, results.front().get_bytes());

@@ -365,11 +365,9 @@ void Sequencer::prefetch_entries() {
   const Index last_index = log_.get_last_index();
   prefetched_index_ = std::clamp(prefetched_index_, applied_index_, last_index);
   if (prefetched_index_ == last_index || prefetched_index_ >= applied_index_ + kMaxPrefetchLead) return;
-  // Other cores have copied these entries, which can remove them from this core's cache.
-  parts_.ring.preload_entries(prefetched_index_ + 1, std::min<std::size_t>(ReplicatedState::kPrefetchGroupSize,
-                                                                           last_index - prefetched_index_));
-  Bytes entries = parts_.ring.get_entries(prefetched_index_ + 1);
-  prefetched_index_ += parts_.state.prefetch_entries(entries);
+  const std::size_t count = std::min<std::size_t>(ReplicatedState::kPrefetchGroupSize, last_index - prefetched_index_);
+  parts_.state.prefetch_commands(parts_.ring, prefetched_index_ + 1, count);
+  prefetched_index_ += count;
 }
 
 void Sequencer::publish_log() {

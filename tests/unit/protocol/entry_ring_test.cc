@@ -47,17 +47,26 @@ TEST_F(EntryRingTest, ReleasedEntriesAreEvictedOnlyWhenTheSpaceIsNeeded) {
   EXPECT_EQ(ring_.copy_entries(2, ring_.get_last_index(), output_).size_bytes, kCapacityBytes);
 }
 
-TEST_F(EntryRingTest, ContiguousEntriesHaveNoStaleBytesWhereTheRingWraps) {
+TEST_F(EntryRingTest, EntriesAppendedTogetherAreIntactWhereTheRingWraps) {
+  std::vector<std::byte> log;
   for (std::size_t count = 0; count < 500; ++count) {
     ring_.release_entries(ring_.get_last_index());
-    append_command(ring_, 1, count * 97 % kMaxCommandBytes);
-    for (Index index = ring_.get_first_index(); index <= ring_.get_last_index();) {
-      const Index first_index = index;
-      for (Bytes bytes = ring_.get_entries(index); const std::optional<Entry> entry = take_entry(bytes); ++index) {
-        ASSERT_EQ(entry->get_id(), ring_.get_entry_id(index));
-      }
-      ASSERT_GT(index, first_index);
+    const std::size_t start_size_bytes = log.size();
+    EntryId last_id = ring_.get_last_id();
+    for (std::size_t number = 0; number <= count % 5; ++number) {
+      const TestEntry entry(last_id, 1, (count + number) * 97 % 700);
+      std::ranges::copy(entry.encode_bytes(), std::back_inserter(log));
+      last_id = entry.get_view().get_id();
     }
+    ring_.append_entries(Bytes(log).subspan(start_size_bytes));
+    ring_.publish_entries();
+    ASSERT_EQ(ring_.get_last_id(), last_id);
+    for (Index index = ring_.get_first_index(); index <= last_id.index; ++index) {
+      ASSERT_TRUE(verify_entry(ring_.get_entry(index), ring_.get_entry_id(index - 1)));
+    }
+    const EntryRing::Copy copy = ring_.copy_entries(ring_.get_first_index(), last_id.index, output_);
+    ASSERT_EQ(copy.last_index, last_id.index);
+    ASSERT_TRUE(std::ranges::equal(Bytes(output_).first(copy.size_bytes), Bytes(log).last(copy.size_bytes)));
   }
 }
 

@@ -60,6 +60,30 @@ TEST(EntryTest, EveryBitFlipIsDetected) {
   }
 }
 
+TEST(EntryTest, VerifiedCommandsEndBeforeAnyFlippedBit) {
+  const TestEntry first(kPrevious, 3, 24);
+  std::vector<std::byte> original = first.encode_bytes();
+  const std::size_t first_size_bytes = original.size();
+  std::ranges::copy(TestEntry(first.get_view().get_id(), 3, 21).encode_bytes(), std::back_inserter(original));
+  EXPECT_EQ(find_verified_commands(original, kPrevious).size(), original.size());
+  EXPECT_EQ(find_verified_commands(Bytes(original).first(original.size() - 1), kPrevious).size(), first_size_bytes);
+  for (std::size_t bit = 0; bit < original.size() * 8; ++bit) {
+    std::vector<std::byte> corrupt = original;
+    corrupt[bit / 8] ^= std::byte{1} << (bit % 8);
+    EXPECT_EQ(find_verified_commands(corrupt, kPrevious).size(), bit / 8 < first_size_bytes ? 0 : first_size_bytes)
+        << "bit=" << bit;
+  }
+}
+
+TEST(EntryTest, VerifiedCommandsEndBeforeAnotherTermOrType) {
+  EXPECT_TRUE(find_verified_commands(TestEntry(kPrevious, 4, 8).encode_bytes(), kPrevious).empty());
+  TestEntry no_op(kPrevious, 3, 0);
+  no_op.header.type = EntryType::kNoOp;
+  no_op.update_checksums(kPrevious);
+  ASSERT_TRUE(verify_entry(no_op.get_view(), kPrevious));
+  EXPECT_TRUE(find_verified_commands(no_op.encode_bytes(), kPrevious).empty());
+}
+
 TEST(EntryTest, EntryOfAnotherHistoryIsRejected) {
   EXPECT_FALSE(verify_entry(TestEntry(kPrevious, 3, 8).get_view(), {.index = 9, .term = 3, .checksum = 0x1235}));
 }
