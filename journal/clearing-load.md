@@ -34,7 +34,12 @@ are comparable. The goal is neither met nor refuted on an idle host.
 | No deadline per row | User time from 11.9 to 14.2 s down to 9.8 to 10.4 s. Removing the oldest of 16,384 timers sifted the whole heap. |
 | Dedicated threads at a load average of 30 to 75 | 23 to 47 s: spinning threads lose when they are preempted |
 
-Not tried: parsing chunks in parallel, and one session for each range of rows.
+Validation now runs on up to 12 threads. The reader cuts the file into blocks of about 1 MiB at a line break with an even number of
+quotes before it, which is a row's end because the parser refuses any other quote. A block learns its first row number from its
+predecessor, and the hashes take the blocks in order, so the batch id and the reported row do not depend on the threads.
+The gain is not measured.
+
+Not tried: one session for each range of rows.
 
 ## Beside other traffic
 

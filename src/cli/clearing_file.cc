@@ -85,42 +85,33 @@ class ContentHash {
   std::vector<std::byte> input_;
 };
 
-// A change to what the hashes cover makes files that were loaded before count as new.
-class ClearingFileReader {
- public:
-  explicit ClearingFileReader(const ClearingFileOptions& options)
-      : options_(options), content_hash_("clearing file:" + options.batch_name) {}
+struct ParsedRow {
+  ClearingRow values;
+  std::uint64_t text_checksum = 0;
+};
 
-  void add_row(const CsvRow& row) {
+// Validates one row at a time. Each thread has its own copy.
+class RowParser {
+ public:
+  RowParser(const CsvRow& header, const ClearingFileOptions& options) : row_(header) { read_header(options); }
+
+  // Appends the row's reference to `references`.
+  ParsedRow read_row(const CsvRow& row, std::string& references) {
     row_ = row;
-    if (header_.empty()) return read_header();
     if (row.cells.size() < min_cell_count_) {
       throw_error("row {} has {} cells, but the header has {}", row.number, row.cells.size(), header_.size());
     }
     if (row.number > card::kMaxRowNumber) throw_error("it has over {} rows; split it", card::kMaxRowNumber);
-    const ClearingRow& values = file_.rows.emplace_back(parse_row());
-    file_.references += get_cell(kReference);
-    ClearingTotal& total = file_.totals[values.currency];
-    ++total.row_count;
-    if (__builtin_add_overflow(amount_sum_, values.amount, &amount_sum_)) {
-      reject_cell(kAmount, "makes the file's sum exceed 2^64 - 1");
-    }
-    total.amount += values.amount;
-    hash_row(values);
-  }
-
-  ClearingFile finish_file() && {
-    file_.batch_id = card::make_row_id(content_hash_.get_digest(), 0);
-    file_.similarity_ids.push_back(make_similarity_id("all rows"));
-    return std::move(file_);
+    references += get_cell(kReference);
+    return {parse_row(), hash_text_cells()};
   }
 
  private:
-  void read_header() {
+  void read_header(const ClearingFileOptions& options) {
     header_.assign(row_.cells.begin(), row_.cells.end());
     for (std::size_t index = 0; index < header_.size(); ++index) {
       const std::string& name = header_[index];
-      const bool is_ignored = std::ranges::count(options_.ignored_columns, normalize_name(name), normalize_name) != 0;
+      const bool is_ignored = std::ranges::count(options.ignored_columns, normalize_name(name), normalize_name) != 0;
       const std::optional<Column> column = is_ignored ? std::nullopt : find_column(name);
       if (column && std::exchange(cell_indexes_.at(*column), index)) {
         throw_error("row {} has the column {} twice", row_.number, quote_cell(name));
@@ -220,7 +211,6 @@ class ClearingFileReader {
                                "is not a whole number of minor units from 0 to 2^63 - 1; write 12.50 as 1250, without "
                                "separators, and a refund with the accounts exchanged"),
         .hold_id = parse_hold(),
-        .reference_offset = file_.references.size(),
         .file_row_number = static_cast<std::uint32_t>(row_.number),
         .currency = static_cast<ledger::Currency>(
             parse_number(kCurrency, ledger::kMaxCurrency, "is not an ISO 4217 number, such as 840 for USD"))};
@@ -244,45 +234,93 @@ class ClearingFileReader {
     return checksum_sum;
   }
 
-  void hash_row(const ClearingRow& values) {
-    const std::array<std::uint64_t, 4> transfer{values.account_id, values.counterparty_id, values.amount,
-                                                values.currency};
-    const std::array<std::uint64_t, 4> details{values.hold_id.low, values.hold_id.high, values.is_final,
-                                               hash_text_cells()};
-    content_hash_.add_bytes(view_bytes(transfer));
-    content_hash_.add_bytes(view_bytes(details));
-    transfer_checksum_sum_ += compute_checksum(view_bytes(transfer), 0);
-    if (file_.rows.size() == kPrefixRowCount) file_.similarity_ids.push_back(make_similarity_id("first rows"));
-  }
-
-  [[nodiscard]] card::Id make_similarity_id(std::string_view scope) const {
-    return card::derive_id(fmt::format("clearing file, {}:{}:{}", scope, transfer_checksum_sum_, options_.batch_name));
-  }
-
-  const ClearingFileOptions& options_;
-  ClearingFile file_;
   CsvRow row_;
   std::vector<std::string> header_;
   std::array<std::optional<std::size_t>, kColumnNames.size()> cell_indexes_;
   std::vector<std::size_t> text_indexes_;  // The reference and the ignored columns.
   std::vector<std::size_t> unnamed_indexes_;
   std::size_t min_cell_count_ = 0;
+  std::string visible_text_;
+};
+
+// Takes the rows in order. A change to what the hashes cover makes files that were loaded before count as new.
+class ClearingFileBuilder {
+ public:
+  explicit ClearingFileBuilder(const std::string& batch_name)
+      : batch_name_(batch_name), content_hash_("clearing file:" + batch_name) {}
+
+  void add_rows(std::span<const ParsedRow> rows, std::string_view references) {
+    std::uint64_t reference_offset = file_.references.size();
+    file_.references += references;
+    for (const auto& [values, text_checksum] : rows) {
+      file_.rows.emplace_back(values).reference_offset = reference_offset;
+      reference_offset += values.reference_size_bytes;
+      if (__builtin_add_overflow(amount_sum_, values.amount, &amount_sum_)) {
+        throw_error(R"(row {}: amount="{}" makes the file's sum exceed 2^64 - 1)", values.file_row_number,
+                    values.amount);
+      }
+      ClearingTotal& total = file_.totals[values.currency];
+      ++total.row_count;
+      total.amount += values.amount;
+      hash_row(values, text_checksum);
+    }
+  }
+
+  ClearingFile finish_file() && {
+    file_.batch_id = card::make_row_id(content_hash_.get_digest(), 0);
+    file_.similarity_ids.push_back(make_similarity_id("all rows"));
+    return std::move(file_);
+  }
+
+ private:
+  void hash_row(const ClearingRow& values, std::uint64_t text_checksum) {
+    constexpr std::size_t kTransferBytes = 4 * sizeof(std::uint64_t);
+    const std::array<std::uint64_t, 8> fields{values.account_id, values.counterparty_id, values.amount,
+                                              values.currency,   values.hold_id.low,     values.hold_id.high,
+                                              values.is_final,   text_checksum};
+    content_hash_.add_bytes(view_bytes(fields));
+    transfer_checksum_sum_ += compute_checksum(view_bytes(fields).first(kTransferBytes), 0);
+    if (file_.rows.size() == kPrefixRowCount) file_.similarity_ids.push_back(make_similarity_id("first rows"));
+  }
+
+  [[nodiscard]] card::Id make_similarity_id(std::string_view scope) const {
+    return card::derive_id(fmt::format("clearing file, {}:{}:{}", scope, transfer_checksum_sum_, batch_name_));
+  }
+
+  std::string batch_name_;
+  ClearingFile file_;
   ledger::Amount amount_sum_ = 0;
   ContentHash content_hash_;
   std::uint64_t transfer_checksum_sum_ = 0;
-  std::string visible_text_;
+};
+
+class ClearingBlockReader final : public CsvBlockReader {
+ public:
+  ClearingBlockReader(RowParser parser, ClearingFileBuilder& builder) : parser_(std::move(parser)), builder_(builder) {}
+
+  void add_row(const CsvRow& row) override { rows_.push_back(parser_.read_row(row, references_)); }
+  void finish_block() override { builder_.add_rows(rows_, references_); }
+
+ private:
+  RowParser parser_;
+  ClearingFileBuilder& builder_;
+  std::vector<ParsedRow> rows_;
+  std::string references_;
 };
 
 }  // namespace
 
 ClearingFile read_clearing_file(const std::filesystem::path& path, const ClearingFileOptions& options) {
   try {
-    ClearingFileReader reader(options);
-    if (!read_csv_file(path, is_header, [&](const CsvRow& row) { reader.add_row(row); })) {
+    ClearingFileBuilder builder(options.batch_name);
+    std::optional<RowParser> parser;
+    const auto read_header = [&](const CsvRow& row) { parser.emplace(row, options); };
+    const auto create_block_reader = [&] { return std::make_unique<ClearingBlockReader>(parser.value(), builder); };
+    if (!read_csv_file(path, is_header, read_header, create_block_reader)) {
       throw_error("it has no header row with the columns {}; if it has one, save it as CSV in UTF-8",
                   fmt::join(std::span(kColumnNames).first(kRequiredColumnCount), ", "));
     }
-    return std::move(reader).finish_file();
+    return std::move(builder).finish_file();
   } catch (const Error& error) {
     throw_error("nothing was booked from {}: {}", path.string(), error.what());
   }

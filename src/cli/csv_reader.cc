@@ -3,13 +3,16 @@
 #include <csv.h>
 #include <iconv.h>
 
+#include <algorithm>
 #include <bit>
 #include <cstdio>
+#include <deque>
 #include <future>
 #include <memory>
 #include <optional>
 #include <string>
 #include <system_error>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -21,6 +24,7 @@ namespace {
 
 constexpr std::size_t kChunkBytes = kMebibyte;
 constexpr std::size_t kMaxHeaderRowNumber = 100;
+constexpr unsigned kMaxThreadCount = 12;
 
 // Reads a file as UTF-8 or another superset of ASCII, without a byte order mark.
 class TextFile {
@@ -35,6 +39,32 @@ class TextFile {
         throw_error("this host cannot convert UTF-16; save it as UTF-8");
       converter_.reset(converter);
     }
+  }
+
+  // Returns whole rows, unless a quote is misplaced. Empty at the end of the file.
+  std::string read_block() {
+    std::string block = std::exchange(partial_row_, {});
+    bool is_quoted = std::ranges::count(block, '"') % 2 != 0;
+    for (std::string chunk = read_chunk(); !chunk.empty(); chunk = read_chunk()) {
+      is_quoted ^= std::ranges::count(chunk, '"') % 2 != 0;
+      const std::size_t end = find_last_row_end(chunk, is_quoted);
+      block.append(chunk, 0, end);
+      if (end == std::string::npos) continue;
+      partial_row_ = chunk.substr(end);
+      break;
+    }
+    return block;
+  }
+
+ private:
+  // `is_quoted` applies to the end of `text`. A carriage return at that end may be followed by a line feed.
+  static std::size_t find_last_row_end(std::string_view text, bool is_quoted) {
+    for (std::size_t end = text.size(); end != 0; --end) {
+      const char character = text[end - 1];
+      if (!is_quoted && (character == '\n' || (character == '\r' && end != text.size()))) return end;
+      is_quoted ^= character == '"';
+    }
+    return std::string::npos;
   }
 
   // Empty at the end of the file.
@@ -54,7 +84,6 @@ class TextFile {
     return text;
   }
 
- private:
   void read_bytes() {
     const std::size_t size_bytes = input_.size();
     input_.resize(kChunkBytes);
@@ -65,9 +94,10 @@ class TextFile {
   std::unique_ptr<FILE, int (*)(FILE*)> file_;
   std::unique_ptr<void, int (*)(iconv_t)> converter_{nullptr, iconv_close};
   std::string input_;
+  std::string partial_row_;
 };
 
-// The rows that end in one chunk of the file, other than the empty ones.
+// The rows of one block of the file, other than the empty ones. Their numbers start at 1.
 struct RowBlock {
   struct Row {
     std::uint64_t number = 0;
@@ -77,17 +107,16 @@ struct RowBlock {
   std::string text;  // All cells.
   std::vector<std::size_t> cell_sizes;
   std::vector<Row> rows;
-  std::uint64_t invalid_row_number = 0;  // Of a misplaced quote after these rows, or 0.
-  bool is_last = false;
+  std::uint64_t row_count = 0;  // With the empty ones.
+  bool is_valid = true;         // Otherwise the next row has a misplaced quote.
 
-  template <typename Visitor>
-  void visit_rows(const Visitor& visit_row) const {
+  void visit_rows(std::uint64_t earlier_row_count, const CsvRowVisitor& visit_row) const {
     std::vector<std::string_view> cells;
     const char* start = text.data();
     auto size = cell_sizes.begin();
     for (const Row& row : rows) {
       for (cells.clear(); cells.size() < row.cell_count; start += *size++) cells.emplace_back(start, *size);
-      visit_row(CsvRow{row.number, cells});
+      visit_row(CsvRow{earlier_row_count + row.number, cells});
     }
   }
 };
@@ -102,20 +131,11 @@ class CsvParser {
   CsvParser(const CsvParser&) = delete;
   CsvParser& operator=(const CsvParser&) = delete;
 
-  // An empty `chunk` ends the file.
-  RowBlock parse_chunk(std::string_view chunk) {
-    const bool is_valid =
-        chunk.empty() ? csv_fini(&parser_, add_cell, finish_row, this) == 0
-                      : csv_parse(&parser_, chunk.data(), chunk.size(), add_cell, finish_row, this) == chunk.size();
-    block_.invalid_row_number = is_valid ? 0 : row_number_;
-    block_.is_last = chunk.empty() || !is_valid;
-    RowBlock next{.text = block_.text.substr(row_text_offset_),
-                  .cell_sizes = {block_.cell_sizes.begin() + row_cell_offset_, block_.cell_sizes.end()}};
-    next.text.reserve(block_.text.size());
-    next.cell_sizes.reserve(block_.cell_sizes.size());
-    row_text_offset_ = 0;
-    row_cell_offset_ = 0;
-    return std::exchange(block_, std::move(next));
+  RowBlock parse_block(std::string_view text) && {
+    block_.text.reserve(text.size());
+    block_.is_valid = csv_parse(&parser_, text.data(), text.size(), add_cell, finish_row, this) == text.size() &&
+                      csv_fini(&parser_, add_cell, finish_row, this) == 0;
+    return std::move(block_);
   }
 
  private:
@@ -135,54 +155,79 @@ class CsvParser {
     const bool follows_return = std::exchange(self.last_terminator_, terminator) == '\r';
     if (follows_return && terminator == '\n' && cell_count == 0) return;
     if (block.text.size() > self.row_text_offset_) {
-      block.rows.push_back({self.row_number_, cell_count});
+      block.rows.push_back({block.row_count + 1, cell_count});
     } else {
       block.cell_sizes.resize(self.row_cell_offset_);
     }
-    ++self.row_number_;
+    ++block.row_count;
     self.row_text_offset_ = block.text.size();
     self.row_cell_offset_ = std::ssize(block.cell_sizes);
   }
 
   csv_parser parser_{};
   RowBlock block_;
-  std::uint64_t row_number_ = 1;
   int last_terminator_ = 0;
   // Where the current row starts in block_.
   std::size_t row_text_offset_ = 0;
   std::ptrdiff_t row_cell_offset_ = 0;
 };
 
-std::optional<std::uint64_t> find_header(const std::string& chunk, char delimiter,
-                                         const std::function<bool(const CsvRow&)>& is_header) {
+// Returns the header's row number, after it has called `read_header`.
+std::optional<std::uint64_t> find_header(std::string_view text, char delimiter,
+                                         const std::function<bool(const CsvRow&)>& is_header,
+                                         const CsvRowVisitor& read_header) {
   std::optional<std::uint64_t> row_number;
-  CsvParser(delimiter).parse_chunk(chunk + "\n").visit_rows([&](const CsvRow& row) {
-    if (!row_number && row.number <= kMaxHeaderRowNumber && is_header(row)) row_number = row.number;
+  CsvParser(delimiter).parse_block(text).visit_rows(0, [&](const CsvRow& row) {
+    if (row_number || row.number > kMaxHeaderRowNumber || !is_header(row)) return;
+    row_number = row.number;
+    read_header(row);
   });
   return row_number;
+}
+
+// Each block is split into cells at once. It learns its row numbers from the block before it.
+void read_blocks(TextFile& file, std::string text, char delimiter, std::uint64_t header_number,
+                 const std::function<std::unique_ptr<CsvBlockReader>()>& create_block_reader) {
+  const auto read_block = [=](const std::string& block_text, std::unique_ptr<CsvBlockReader> reader,
+                              std::future<std::uint64_t> earlier_rows, std::promise<std::uint64_t> rows_until_end) {
+    const RowBlock block = CsvParser(delimiter).parse_block(block_text);
+    const std::uint64_t earlier_count = earlier_rows.valid() ? earlier_rows.get() : 0;
+    rows_until_end.set_value(earlier_count + block.row_count);
+    block.visit_rows(earlier_count, [&](const CsvRow& row) {
+      if (row.number > header_number) reader->add_row(row);
+    });
+    if (!block.is_valid) throw_error("row {} has a misplaced or unclosed quote", earlier_count + block.row_count + 1);
+    return reader;
+  };
+  const std::size_t thread_count = std::clamp(std::thread::hardware_concurrency(), 2U, kMaxThreadCount);
+  std::deque<std::future<std::unique_ptr<CsvBlockReader>>> tasks;
+  std::future<std::uint64_t> earlier_rows;
+  while (!text.empty() || !tasks.empty()) {
+    if (text.empty() || tasks.size() == thread_count) {
+      tasks.front().get()->finish_block();
+      tasks.pop_front();
+      continue;
+    }
+    std::promise<std::uint64_t> rows_until_end;
+    std::future<std::uint64_t> previous = std::exchange(earlier_rows, rows_until_end.get_future());
+    tasks.push_back(std::async(std::launch::async, read_block, std::exchange(text, {}), create_block_reader(),
+                               std::move(previous), std::move(rows_until_end)));
+    text = file.read_block();
+  }
 }
 
 }  // namespace
 
 bool read_csv_file(const std::filesystem::path& path, const std::function<bool(const CsvRow&)>& is_header,
-                   const std::function<void(const CsvRow&)>& visit_row) {
+                   const CsvRowVisitor& read_header,
+                   const std::function<std::unique_ptr<CsvBlockReader>()>& create_block_reader) {
   TextFile file(path);
-  const std::string first_chunk = file.read_chunk();
+  std::string text = file.read_block();
   for (const char delimiter : {',', ';', '\t', '|'}) {
-    const std::optional<std::uint64_t> header_number = find_header(first_chunk, delimiter, is_header);
+    const std::optional<std::uint64_t> header_number = find_header(text, delimiter, is_header, read_header);
     if (!header_number) continue;
-    CsvParser parser(delimiter);
-    std::future<RowBlock> next_block;  // Splitting the next chunk takes about as long as visiting this one.
-    for (RowBlock block = parser.parse_chunk(first_chunk);; block = next_block.get()) {
-      if (!block.is_last)
-        next_block = std::async(std::launch::async, [&] { return parser.parse_chunk(file.read_chunk()); });
-      block.visit_rows([&](const CsvRow& row) {
-        if (row.number >= *header_number) visit_row(row);
-      });
-      if (block.invalid_row_number != 0)
-        throw_error("row {} has a misplaced or unclosed quote", block.invalid_row_number);
-      if (block.is_last) return true;
-    }
+    read_blocks(file, std::move(text), delimiter, *header_number, create_block_reader);
+    return true;
   }
   return false;
 }

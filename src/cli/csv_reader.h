@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <memory>
 #include <span>
 #include <string_view>
 
@@ -14,11 +15,24 @@ struct CsvRow {
   std::span<const std::string_view> cells;  // Without quotes and surrounding blanks.
 };
 
-// Calls `visit_row` for the header and each later row that is not empty. The header is the first row that `is_header`
-// accepts with one of the delimiters comma, semicolon, tab and bar; rows above it are skipped. UTF-16 needs a byte
-// order mark, and any other encoding is passed on as bytes. Returns false if the first 100 rows have no header. Throws
-// Error if the file cannot be read or has a misplaced quote.
+using CsvRowVisitor = std::function<void(const CsvRow&)>;
+
+// Takes the consecutive rows of one block of a file.
+class CsvBlockReader {
+ public:
+  virtual ~CsvBlockReader() = default;
+  // Called on any thread, at the same time as the methods of other blocks.
+  virtual void add_row(const CsvRow& row) = 0;
+  // Called on the thread of read_csv_file, in the order of the blocks.
+  virtual void finish_block() = 0;
+};
+
+// Calls `read_header` for the first row that `is_header` accepts with one of the delimiters comma, semicolon, tab and
+// bar, and passes each later row that is not empty to a result of `create_block_reader`. UTF-16 needs a byte order
+// mark, and any other encoding is passed on as bytes. Returns false if the first 100 rows have no header. Throws Error
+// if the file cannot be read or has a misplaced quote, and rethrows the exception of the earliest block.
 bool read_csv_file(const std::filesystem::path& path, const std::function<bool(const CsvRow&)>& is_header,
-                   const std::function<void(const CsvRow&)>& visit_row);
+                   const CsvRowVisitor& read_header,
+                   const std::function<std::unique_ptr<CsvBlockReader>()>& create_block_reader);
 
 }  // namespace flatlog

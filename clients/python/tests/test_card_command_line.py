@@ -129,6 +129,20 @@ def test_invalid_file_is_refused_without_a_cluster(tmp_path, text, message):
     assert process.returncode == 1 and message in process.stderr and "nothing was booked" in process.stderr
 
 
+def test_rows_keep_their_numbers_and_order_across_blocks(tmp_path):
+    """The file is read in blocks of 1 MiB, and nearly every line break is inside quotes."""
+    run_flatlog("init", "--directory", tmp_path, "--base-port=0")
+    rows = [["reference", "account", "counterparty", "amount", "currency"]]
+    rows += [['"\n' * (amount % 100), 1, 2, amount, 840] for amount in range(30_000)]
+    reports = set()
+    for line_ending in ("\n", "\r\n", "\r"):
+        text = format_csv(rows, lineterminator=line_ending)
+        reports.add(load_bytes(tmp_path / "cluster.toml", text.encode(), "--check").stdout)
+        invalid_text = text.replace(",20000,", ",x,").replace(",29000,", ",y,")
+        assert 'row 20002: amount="x"' in load_bytes(tmp_path / "cluster.toml", invalid_text.encode(), "--check").stderr
+    assert [json.loads(report)["row_count"] for report in reports] == [30_000]
+
+
 def test_load_resumes_through_kills_of_itself_and_the_leader(open_ledger, tmp_path):
     cluster, ledger = open_ledger(segment_size_mib=8)
     amounts = random.Random(1).choices(range(1, 1000), k=100_000)
