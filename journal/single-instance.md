@@ -36,6 +36,7 @@ A probe applied 300,000 commands/s to 100 million holds on a busy host.
 - **Always waiting for a result record refused commands** in 29 simulated scenarios, whose logs fill in about 60 ms. A record takes two
   rounds of reports. Publishing only when the space was already low still left 24 of them failing. The wait now also ends when the rate since the
   save's start would make it low within an election timeout. A log of production size holds over a second beyond that.
+  [snapshot-confirmation.md](snapshot-confirmation.md) later removed this exception.
 - Serving the snapshotter's request in the sequencer's timer added a heartbeat interval to each save, and was moved into the poll together with that change.
 
 ## Oracles

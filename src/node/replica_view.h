@@ -87,6 +87,14 @@ struct ObserverPollState {
   Seqlock<ObserverPoll> result;
 };
 
+// The confirmation of a written snapshot's results.
+struct ConfirmationState {
+  // The snapshotter stores the snapshot's index while it waits, and otherwise 0.
+  std::atomic<Index> awaited_index = 0;
+  // The sequencer stores Raft::get_agreed_result_checksum.
+  std::atomic<std::uint64_t> agreed_checksum = 0;
+};
+
 // Any thread may set one of these, and none is ever cleared.
 struct NodeLatches {
   // This replica's removal is known to be committed.
@@ -104,6 +112,7 @@ struct TaskState {
   FetcherState fetcher;
   FileCheckState files;
   ObserverPollState observer_poll;
+  ConfirmationState confirmation;
   NodeLatches latches;
   SealState seal;
   RevocationPublisher revocations;

@@ -29,6 +29,7 @@ enum class PeerMessageType : std::uint16_t {
   kRelayedEntries = 19,        // An AppendRequest whose fields after read_round are 0, from a follower.
   kCommitNoticeResponse = 14,  // Only a PeerHeader. It shows that the connection works.
   kPlacementNotice = 15,       // Only to a peer of kPlacementFeatureLevel.
+  kResultNotice = 21,          // Only to a peer of kResultNoticeFeatureLevel.
   // The fast handover, from kHandoverFeatureLevel.
   kSuccessorNotice = 33,
   kSilenceProbe = 35,
@@ -53,6 +54,7 @@ inline constexpr std::uint8_t kPlacementFeatureLevel = 3;
 inline constexpr std::uint8_t kHandoverFeatureLevel = 3;
 inline constexpr std::uint8_t kPackedFeatureLevel = 3;  // See packed_entries.h.
 inline constexpr std::uint8_t kRelayFeatureLevel = 3;
+inline constexpr std::uint8_t kResultNoticeFeatureLevel = 3;
 
 // The bits of FrameHeader::reserved. Each describes the sending process.
 inline constexpr std::uint16_t kCurrentDiskFlag = 1;   // An operator asserts that its disk is not old.
@@ -192,6 +194,12 @@ struct MemberReport {
 struct PlacementNotice {
   PeerHeader header;
   Placements placements;
+};
+
+// From the leader, while a majority has its result checksum and no result record says so yet. It needs no log space.
+struct ResultNotice {
+  PeerHeader header;
+  std::uint64_t result_checksum = 0;
 };
 
 inline constexpr Nanoseconds kMinHandoverTimeoutNs = 500 * kMicrosecond;

@@ -114,6 +114,10 @@ void Leader::handle_append_response(const Peer& peer, const AppendResponse& resp
     return;
   }
   replicator_.handle_response(peer, response);
+  // A follower without log space may be needed for this term's first commit. It has space again once its results are
+  // confirmed, for which this replica must apply what that follower knows to be committed.
+  if (response.header.log_space != LogSpace::kAvailable && response.status == AppendStatus::kAccepted)
+    context_.log.advance_commit(std::min(response.applied.index, response.received_index));
   rounds_.handle_acknowledgement(peer);
   health_.record_response(peer);
   planner_.record_response(peer);
@@ -133,6 +137,14 @@ void Leader::handle_report(const Peer& peer, const SettingsReport& report) {
   const PlacementNotice notice{context_.make_header(PeerMessageType::kPlacementNotice, sizeof(PlacementNotice)),
                                placements};
   context_.host.send_frame(peer, view_bytes(notice));
+}
+
+void Leader::announce_agreed_results(std::uint64_t checksum) {
+  context_.agreed_result_checksum = checksum;
+  const ResultNotice notice{context_.make_header(PeerMessageType::kResultNotice, sizeof(ResultNotice)), checksum};
+  for (const Peer* peer : context_.peers.get_others()) {
+    if (peer->header.feature_level >= kResultNoticeFeatureLevel) context_.host.send_frame(*peer, view_bytes(notice));
+  }
 }
 
 Leader::Action Leader::run_cycle() {

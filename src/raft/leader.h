@@ -33,6 +33,8 @@ class Leader {
   // Precondition: `response` has the current term.
   void handle_append_response(const Peer& peer, const AppendResponse& response);
   void handle_report(const Peer& peer, const SettingsReport& report);
+  // Sends a ResultNotice. Precondition: a majority has reported `checksum`.
+  void announce_agreed_results(std::uint64_t checksum);
 
   // True if this replica is verified, has committed an entry of its term, reaches a majority, and is not handing over
   // leadership.

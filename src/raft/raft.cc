@@ -33,6 +33,8 @@ std::size_t get_min_frame_size(PeerMessageType type) {
       return sizeof(CommitNotice);
     case PeerMessageType::kPlacementNotice:
       return sizeof(PlacementNotice);
+    case PeerMessageType::kResultNotice:
+      return sizeof(ResultNotice);
     case PeerMessageType::kSuccessorNotice:
       return sizeof(SuccessorNotice);
     case PeerMessageType::kSilenceProbe:
@@ -346,6 +348,10 @@ InputStatus Raft::dispatch_frame(const Peer& peer, const PeerHeader& header, Byt
     case PeerMessageType::kPlacementNotice:
       if (follower != nullptr) follower->handle_placement_notice(load_struct<PlacementNotice>(frame));
       break;
+    case PeerMessageType::kResultNotice:
+      if (follower != nullptr && follower->get_leader_id() == peer.id)
+        context_.agreed_result_checksum = load_struct<ResultNotice>(frame).result_checksum;
+      break;
     case PeerMessageType::kClockNotice:
       if (follower != nullptr) follower->handle_clock_notice(load_struct<ClockNotice>(frame));
       break;
@@ -448,7 +454,7 @@ void Raft::set_result_state(ResultState state) {
 void Raft::report_result_probe(const ResultProbe& probe) {
   if (probe == context_.result_probe) return;
   context_.result_probe = probe;
-  if (auto* follower = std::get_if<Follower>(&role_)) follower->request_report();
+  if (auto* follower = std::get_if<Follower>(&role_)) follower->request_prompt_report();
 }
 
 ReplicaId Raft::get_leader_id() const {

@@ -77,9 +77,10 @@ class Raft {
   // A replica serves only while it is kConsistent. From kOutvoted on, it hands over leadership and avoids it.
   void set_result_state(ResultState state);
   [[nodiscard]] ResultState get_result_state() const { return context_.result_state; }
-  // A follower sends a new probe with its next response.
+  // A follower sends a new probe in its next cycle.
   void report_result_probe(const ResultProbe& probe);
   void report_applied_results(const ResultProbe& results) { context_.applied_results = results; }
+  [[nodiscard]] std::uint64_t get_agreed_result_checksum() const { return context_.agreed_result_checksum; }
   // A transfer of leadership waits while a reply awaits the results of other voters.
   void report_awaiting_results(bool is_awaiting) { context_.is_awaiting_results = is_awaiting; }
   void restore_clock_anchors(const ClockAnchors& anchors) { context_.log_clock.restore_anchors(anchors); }
@@ -95,9 +96,9 @@ class Raft {
   }
   // Appends committed entries from any node whose durable term is `term`.
   InputStatus handle_committed_entries(Term term, Bytes entries);
-  // kDone freezes the log until finish_install. kRejected means that the log has reached the snapshot, or
-  // that it is full and has unwritten entries.
+  // kDone freezes the log until finish_install. kRejected means that the log has reached the snapshot.
   InputStatus begin_install(Term term, const EntryId& last_id);
+  // Precondition: the whole log is durable.
   void finish_install(const SnapshotBase& base) { std::get<Follower>(role_).finish_install(base); }
   // True once a leader has shown that the cluster does not need this replica's read-only directory.
   [[nodiscard]] bool is_repair_allowed() const { return is_repair_allowed_; }
@@ -137,6 +138,7 @@ class Raft {
   [[nodiscard]] bool has_quorum_log_space() const { return get_leader().has_quorum_log_space(); }
   std::uint64_t request_read_round() { return get_leader().request_read_round(); }
   [[nodiscard]] std::uint64_t get_confirmed_read_round() const { return get_leader().get_confirmed_read_round(); }
+  void announce_agreed_results(std::uint64_t checksum) { get_leader().announce_agreed_results(checksum); }
   Reason start_transfer(ReplicaId target_id) { return get_leader().start_transfer(target_id); }
   Reason add_learner(ReplicaId id, const Address& address) { return get_leader().add_learner(id, address); }
   Reason promote_learner(ReplicaId id) { return get_leader().promote_learner(id); }

@@ -30,6 +30,9 @@ class ReplicatedLog {
   [[nodiscard]] Index get_last_index() const { return ring_.get_last_index(); }
   // The lowest index whose id is known. It is committed.
   [[nodiscard]] Index get_base_index() const { return ring_.get_first_index() - 1; }
+  [[nodiscard]] std::size_t get_bytes_in_ring_after(Index index) const {
+    return ring_.get_bytes_after(std::max(index, get_base_index()));
+  }
   [[nodiscard]] Index get_commit_index() const { return commit_index_; }
   // No later leader lacks the entries up to here. It exceeds the commit index only while limit_commit_index delays
   // that.

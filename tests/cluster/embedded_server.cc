@@ -11,6 +11,7 @@
 #include "config/config_file.h"
 #include "flatlog/ledger.h"
 #include "flatlog/server.h"
+#include "support/counters_state_machine.h"
 #include "support/payment_state_machine.h"
 
 namespace {
@@ -36,12 +37,14 @@ int main(int argc, char** argv) try {
   std::ifstream file(config_path.parent_path() / ("node-" + id + ".build"));
   file >> build.min_version >> build.max_version >> build.version_1_limit >> build.apply_delay_ns >> wall_clock_error_s;
   CHECK(!file.fail());
-  const bool is_ledger = load_config(config_path).state_machine == "ledger";
   StateMachineType payments = make_payment_type(build);
   payments.capacity_names = {"max_payments"};
   payments.parameter_names = {"payment_timeout_ms"};
   payments.result_names = {"ok", "payments_full"};
-  run_server(config_path, std::stoul(id), is_ledger ? get_ledger_type() : payments);
+  const std::string name = load_config(config_path).state_machine;
+  for (const StateMachineType& type : {get_ledger_type(), payments, make_counters_type()}) {
+    if (type.name == name) run_server(config_path, std::stoul(id), type);
+  }
   return 0;
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';

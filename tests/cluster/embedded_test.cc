@@ -3,11 +3,13 @@
 
 #include <csignal>
 #include <fstream>
+#include <future>
 
 #include "cluster/test_cluster.h"
 #include "flatlog/backup.h"
 #include "flatlog/client.h"
 #include "flatlog/subscriber.h"
+#include "support/counters_state_machine.h"
 #include "support/payment_state_machine.h"
 
 namespace flatlog::cluster_test {
@@ -355,6 +357,36 @@ void make_leader_wait_for_voter_2(EmbeddedCluster& cluster) {
   cluster.pay_amount(1);
   cluster.get_servers().signal_node(2, SIGKILL);
   cluster.wait_for_warning("waits for voter 2");
+}
+
+TEST(EmbeddedSnapshotTest, TablesThatChangeDuringTheSaveSurviveARestartAndARebuild) {
+  EmbeddedCluster cluster("counters", {"snapshot_mib_per_s=1"});
+  cluster.create_cluster({});
+  const auto increment_last_counter = [](BlockingClient& client) {
+    const Completion completion = client.execute_command(view_bytes(Counters::kCapacity - 1), kTimeoutNs);
+    if (completion.status != Status::kOk) throw_error("status={}, expected ok", get_name(completion.status));
+    return load_struct<std::uint64_t>(completion.get_result());
+  };
+  std::uint64_t count = 0;
+  {
+    BlockingClient client(cluster.get_config_path());
+    ASSERT_EQ(increment_last_counter(client), ++count);
+    // The save reads that counter last.
+    const auto save = std::async(std::launch::async, [&] { cluster.run_request({"admin", "snapshot"}); }).share();
+    while (save.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
+      ASSERT_EQ(increment_last_counter(client), ++count);
+    save.get();
+  }
+  for (const ReplicaId id : kIds) cluster.get_servers().kill_node(id);
+  cluster.start_servers({});
+  cluster.get_servers().kill_node(3);
+  cluster.get_nodes().wipe_node(3);
+  cluster.start_server(3, {});
+  cluster.wait_for_value(3, "/verified", true);
+  cluster.run_request({"admin", "checksum"});
+  cluster.transfer_leadership(3);
+  BlockingClient client(cluster.get_config_path());
+  EXPECT_EQ(increment_last_counter(client), count + 1);
 }
 
 TEST(EmbeddedSnapshotTest, CommandsNameADivergedReplica) {

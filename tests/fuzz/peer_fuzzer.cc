@@ -101,6 +101,8 @@ class FuzzedReplica final : public RaftHost {
         return encode_struct(CommitNotice{header, ring_.get_entry_id(log_.get_commit_index())});
       case PeerMessageType::kPlacementNotice:
         return encode_struct(PlacementNotice{header, {{{.id = 2, .leader_priority = choice}}}});
+      case PeerMessageType::kResultNotice:
+        return encode_struct(ResultNotice{header, choice});
       case PeerMessageType::kSuccessorNotice:
         return encode_struct(SuccessorNotice{header, 1, kMinHandoverTimeoutNs});
       case PeerMessageType::kSilenceProbe:

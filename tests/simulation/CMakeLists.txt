@@ -168,6 +168,7 @@ flatlog_add_scenario_mutation_test(skip_wait_for_later_logs VoterThatWasOnceDama
 flatlog_add_scenario_mutation_test(ignore_later_logs FollowerReportsALaterLogFromOutsideItsMembership "kLaterLogFlag")
 flatlog_add_scenario_mutation_test(ignore_follower_log_space LeaderRefusesCommandsWhileNoMajorityHasLogSpace
                                    "timeout: expected a reply")
+flatlog_add_scenario_mutation_test(publish_unconfirmed_snapshot NearlyFullLogPublishesNoDivergedSnapshot "FAILED")
 flatlog_add_scenario_mutation_test(read_without_quorum ReplacedLeaderConfirmsNoReadWithQueuedResponses "stale read")
 flatlog_add_scenario_mutation_test(settings_before_all_reports FirstSettingsWaitForEveryAnsweringMember
                                    "unexpected exit: the cluster uses")

@@ -15,13 +15,13 @@ A leader also no longer replaces a probe that exactly the responding voters have
 **Cost.** A snapshot is published up to about half an election timeout later, and not while no majority runs. With 40,000 commands/s, a log of 24 or
 48 MiB and election timeouts from 0.1 to 4 s, no command was refused.
 
+A full or damaged log was an exception at first; [snapshot-confirmation.md](../../snapshot-confirmation.md) removed it.
+
 **What remains.**
 
-- The snapshotter does not wait if its log is nearly full, if a file is corrupt or cannot be restored, or if a member may run 0.1.x. A correct
-  program would otherwise deadlock or lose entries. `EmbeddedScenario.KnownIssueNearlyFullLogPublishesAnUnconfirmedSnapshot` is the expected failure.
 - A change of the state that no command's result has shown is saved. Detection needs a checksum of the whole state from a majority at each
   snapshot's index, whereas replicas stagger their snapshots. The attempt below failed; `flatlog admin checksum` does it on request.
-- In both cases, a return to the previous executable now [replaces the snapshot](../../executable-rollbacks.md). If the change is outside the code,
+- A return to the previous executable now [replaces the snapshot](../../executable-rollbacks.md). If the change is outside the code,
   it does not: `KnownIssueSnapshotKeepsAChangeOutsideTheCode` is the expected failure.
 
 **Failed attempt: confirm the whole state.** In a prototype, a replica whose snapshot was due asked the leader for a checkpoint entry. Every voter

@@ -7,6 +7,8 @@ namespace {
 
 // Records are at least this fraction of the election timeout apart.
 constexpr int kRecordIntervalDivisor = 4;
+// Or this fraction of the log or of the smallest ring, so that a snapshot is confirmed long before either is full.
+constexpr std::size_t kRecordSpacingDivisor = 32;
 // A probe without a majority is replaced after this many election timeouts, for voters that started after it.
 constexpr int kProbeTimeoutFactor = 2;
 // A record leaves this fraction of the ring, half of what commands leave, to the entries of consensus.
@@ -15,6 +17,10 @@ constexpr std::size_t kRingReserveDivisor = 16;
 constexpr const char* kConsequence =
     "it keeps replicating the log, but answers no client and saves no snapshot; see \"Diverged results\" in "
     "docs/operations/runbook.md";
+
+// A voter that contradicts the log has no vote, or a majority that replays differently would overrule what clients were
+// told.
+bool has_vote(const Peer& peer) { return peer.header.result_state != ResultState::kDiverged; }
 
 }  // namespace
 
@@ -78,17 +84,41 @@ void ResultAuditor::run_timers(bool has_log_space) {
   }
   if (!raft_.is_leader()) follower_time_ns_ = raft_.get_running_time_ns();
   replies_.set_awaited_voter_id(find_awaited_voter());
-  raft_.report_result_probe(state_.get_result_checker().get_probe());
-  const bool is_auditing = raft_.is_leader() && state_.get_applied_id().index >= raft_.get_term_start_index() &&
-                           raft_.get_result_state() < ResultState::kOutvoted &&
-                           state_.get_result_checksum() != state_.get_result_checker().get_recorded_checksum();
-  if (is_auditing) return run_leader(has_log_space);
+  const std::size_t log_bytes = replica_.storage.get_statistics().capacity_bytes;
+  record_spacing_bytes_ = std::min(log_bytes, raft_.get_min_ring_size_bytes()) / kRecordSpacingDivisor;
+  if (raft_.is_leader()) announce_agreement();
+  replica_.tasks.confirmation.agreed_checksum = raft_.get_agreed_result_checksum();
+  if (is_auditing()) return run_leader(has_log_space);
   wait_start_ns_ = raft_.get_running_time_ns();
   // A dispute outlasts the leadership, or this replica would answer after each new election.
   const ResultChecker& checker = state_.get_result_checker();
   const bool is_confirmed = checker.get_last_matching_index() >= disputed_index_ ||
                             state_.get_result_checksum() == checker.get_recorded_checksum();
   if (raft_.get_result_state() == ResultState::kDisputed && is_confirmed) change_state(ResultState::kConsistent);
+}
+
+bool ResultAuditor::is_auditing() const {
+  return raft_.is_leader() && state_.get_applied_id().index >= raft_.get_term_start_index() &&
+         raft_.get_result_state() < ResultState::kOutvoted &&
+         state_.get_result_checksum() != state_.get_result_checker().get_recorded_checksum();
+}
+
+std::size_t ResultAuditor::get_quorum_size() const {
+  const PeerTable& peers = raft_.get_peers();
+  return raft_.get_options().is_embedded ? peers.get_quorum_size() : peers.count_voters(has_vote) / 2 + 1;
+}
+
+void ResultAuditor::announce_agreement() {
+  const std::uint64_t checksum = state_.get_result_checksum();
+  if (raft_.get_result_state() >= ResultState::kOutvoted ||
+      checksum == state_.get_result_checker().get_recorded_checksum()) {
+    return;
+  }
+  const auto agrees = [&](const Peer& peer) {
+    return peer.id == replica_.id ||
+           (has_vote(peer) && raft_.get_replicator().get_progress(peer).applied.checksum == checksum);
+  };
+  if (raft_.get_peers().count_voters(agrees) >= get_quorum_size()) raft_.announce_agreed_results(checksum);
 }
 
 void ResultAuditor::run_leader(bool has_log_space) {
@@ -121,8 +151,8 @@ void ResultAuditor::run_leader(bool has_log_space) {
   // A full log admits no command, so the records that new results need are few, and fit in its reserve.
   const bool can_replace_probe = (have_voters_changed && has_log_space && raft_.has_quorum_log_space()) ||
                                  probe.checksum != state_.get_result_checksum();
-  const bool is_due = is_confirmed ? now_ns - record_time_ns_ >= timeout_ns / kRecordIntervalDivisor
-                                   : probe.index == 0 || (has_timed_out && can_replace_probe);
+  const bool is_spaced = now_ns - record_time_ns_ >= timeout_ns / kRecordIntervalDivisor || is_record_spacing_reached();
+  const bool is_due = is_confirmed ? is_spaced : probe.index == 0 || (has_timed_out && can_replace_probe);
   const EntryRing& ring = replica_.ring;
   if (!is_due || raft_.get_result_state() >= ResultState::kOutvoted ||
       ring.get_free_bytes() < ring.get_capacity_bytes() / kRingReserveDivisor || raft_.is_transferring()) {
@@ -137,9 +167,6 @@ void ResultAuditor::run_leader(bool has_log_space) {
 }
 
 bool ResultAuditor::count_votes(const ResultProbe& probe) {
-  // A voter that contradicts the log has no vote, or a majority that replays differently would overrule what clients
-  // were told.
-  const auto has_vote = [](const Peer& peer) { return peer.header.result_state != ResultState::kDiverged; };
   const auto count_reports = [&](bool is_equal) {
     return raft_.get_peers().count_voters([&](const Peer& peer) {
       const ResultProbe& reported = peer.id == replica_.id ? probe : raft_.get_report(peer).probe;
@@ -148,12 +175,11 @@ bool ResultAuditor::count_votes(const ResultProbe& probe) {
   };
   const PeerTable& peers = raft_.get_peers();
   const bool is_embedded = raft_.get_options().is_embedded;
-  const std::size_t quorum_size = is_embedded ? peers.get_quorum_size() : peers.count_voters(has_vote) / 2 + 1;
   // The voters that may yet vote. A silent one may have been repaired since its last message.
   const std::size_t voter_count =
       peers.count_voters([&](const Peer& peer) { return is_embedded || has_vote(peer) || !is_responding(peer); });
   const std::size_t dissent_count = count_reports(/*is_equal=*/false);
-  const bool is_confirmed = count_reports(/*is_equal=*/true) >= quorum_size;
+  const bool is_confirmed = count_reports(/*is_equal=*/true) >= get_quorum_size();
   if (2 * dissent_count >= voter_count && dissent_count > 0) {
     log_message(LogLevel::kError, "replica {} has diverged: {} of {} voters have other results before index {}; {}",
                 replica_.id, dissent_count, voter_count, probe.index, kConsequence);

@@ -22,9 +22,22 @@ class ResultAuditor {
       handle_divergence();
     }
   }
+  // Call after check_applied_entries in each poll. It keeps the records close together at any rate.
+  void run_cycle(bool has_log_space) {
+    const ResultChecker& checker = state_.get_result_checker();
+    const bool is_recorded = state_.get_result_checksum() == checker.get_recorded_checksum();
+    confirmed_index_ =
+        std::max(confirmed_index_, is_recorded ? state_.get_applied_id().index : checker.get_last_matching_index());
+    raft_.report_result_probe(checker.get_probe());
+    if (raft_.is_leader() && is_record_spacing_reached() && is_auditing()) [[unlikely]] {
+      run_leader(has_log_space);
+    }
+  }
   // Call about once per heartbeat interval.
   void run_timers(bool has_log_space);
   void fill_details(StatusDetails& details) const;
+  // The applied records confirm the results up to this index.
+  [[nodiscard]] Index get_confirmed_index() const { return confirmed_index_; }
 
  private:
   void handle_divergence();
@@ -33,6 +46,13 @@ class ResultAuditor {
   [[nodiscard]] ReplicaId find_awaited_voter() const;
   // Returns whether `peer` is this leader, or has responded to it within the election timeout.
   [[nodiscard]] bool is_responding(const Peer& peer) const;
+  [[nodiscard]] bool is_auditing() const;
+  [[nodiscard]] bool is_record_spacing_reached() const {
+    return log_.get_bytes_in_ring_after(state_.get_result_checker().get_probe().index) >= record_spacing_bytes_;
+  }
+  [[nodiscard]] std::size_t get_quorum_size() const;
+  // Confirms this leader's results by the voters' responses, because no record may fit in their logs.
+  void announce_agreement();
   void run_leader(bool has_log_space);
   // Returns whether a majority confirms `probe`. Otherwise it may change the result state.
   bool count_votes(const ResultProbe& probe);
@@ -43,12 +63,14 @@ class ResultAuditor {
   const ReplicatedLog& log_;
   const ReplicatedState& state_;
   ReplyRouter& replies_;
-  Index disputed_index_ = 0;          // Of the probe that started the last dispute.
-  EntryId record_id_;                 // Of the last record appended, without its checksum.
-  Nanoseconds record_time_ns_ = 0;    // When it was appended.
-  Nanoseconds wait_start_ns_ = 0;     // Since when the leader has needed the votes on the last probe.
-  Nanoseconds lag_time_ns_ = 0;       // When a voter last had that probe's record stored, but not applied.
-  Nanoseconds follower_time_ns_ = 0;  // When this replica last was not the leader.
+  Index confirmed_index_ = 0;
+  std::size_t record_spacing_bytes_ = SIZE_MAX;  // After so many bytes, a record does not wait for its interval.
+  Index disputed_index_ = 0;                     // Of the probe that started the last dispute.
+  EntryId record_id_;                            // Of the last record appended, without its checksum.
+  Nanoseconds record_time_ns_ = 0;               // When it was appended.
+  Nanoseconds wait_start_ns_ = 0;                // Since when the leader has needed the votes on the last probe.
+  Nanoseconds lag_time_ns_ = 0;                  // When a voter last had that probe's record stored, but not applied.
+  Nanoseconds follower_time_ns_ = 0;             // When this replica last was not the leader.
 };
 
 }  // namespace flatlog

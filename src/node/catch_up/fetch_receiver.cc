@@ -50,9 +50,6 @@ bool FetchReceiver::install_snapshot(Term term, const SnapshotReader& source,
   const SnapshotInfo& info = source.get_info();
   const TermStarts term_starts = source.read_term_starts();
   if (info.last_id.index <= wait_for_committed_id().index) return true;
-  // The unwritten entries may need log space, which only the snapshotter can free.
-  while (replica_.storage.get_log_writer().get_durable_index() < replica_.ring.get_published_index())
-    sleep_poll_interval();
   SnapshotStore& store = replica_.storage.get_snapshot_store();
   std::unique_ptr<SnapshotReader> reader;
   {

@@ -50,17 +50,27 @@ bool Admission::is_uncommitted_tail_too_long(std::size_t added_entry_count) cons
          storage_statistics_.capacity_bytes.load() / 2;
 }
 
+// A node whose log is full receives further entries only into its ring, and must find there the record that confirms
+// its snapshot.
+bool Admission::is_unconfirmed_tail_too_long(std::size_t added_bytes) const {
+  const std::size_t size_bytes = raft_.get_min_ring_size_bytes();
+  return log_.get_bytes_in_ring_after(confirmed_index_) + added_bytes >
+         size_bytes - (2 * get_max_unstorable_bytes(size_bytes));
+}
+
 // Returns why an entry does not fit after `preceding_count` more entries of any size, or kNone.
 Reason Admission::check_space(std::size_t payload_size_bytes, std::size_t preceding_count) const {
   const std::size_t preceding_bytes = preceding_count * kMaxEntryBytes;
   if (!raft_.has_room_for(payload_size_bytes, preceding_bytes)) return Reason::kRingFull;
+  if (is_unconfirmed_tail_too_long(preceding_bytes)) return Reason::kRingFull;
   const bool is_full = is_log_full(replica_.ring.get_bytes_after(durable_index_) + preceding_bytes) ||
                        is_uncommitted_tail_too_long(preceding_count) || !raft_.has_quorum_log_space();
   return is_full ? Reason::kLogFull : Reason::kNone;
 }
 
-std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index) {
+std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index, Index confirmed_index) {
   now_ns_ = now_ns;
+  confirmed_index_ = confirmed_index;
   durable_index_ = durable_index;
   std::size_t request_count = 0;
   for (RecordQueue* queue : queues_) {

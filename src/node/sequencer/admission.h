@@ -28,7 +28,8 @@ class Admission {
   // Returns whether the log has so little free space that commands are refused.
   [[nodiscard]] bool is_log_full(std::size_t unwritten_bytes) const;
 
-  std::size_t admit_requests(Nanoseconds now_ns, Index durable_index);
+  // `confirmed_index` is ResultAuditor::get_confirmed_index.
+  std::size_t admit_requests(Nanoseconds now_ns, Index durable_index, Index confirmed_index);
   // Appends the leader's own entries. Call about once per heartbeat interval.
   void run_timers();
   // Appends a settings entry if one is due.
@@ -90,6 +91,7 @@ class Admission {
   bool check_session_counter();
   [[nodiscard]] bool has_applied_term_start() const;
   [[nodiscard]] bool is_uncommitted_tail_too_long(std::size_t added_entry_count) const;
+  [[nodiscard]] bool is_unconfirmed_tail_too_long(std::size_t added_bytes) const;
   [[nodiscard]] Reason check_space(std::size_t payload_size_bytes, std::size_t preceding_count) const;
 
   ReplicaView replica_;
@@ -110,6 +112,7 @@ class Admission {
   std::array<Bytes, kGroupSize> group_;  // A local array would be zeroed for every group.
   Nanoseconds now_ns_ = 0;
   Index durable_index_ = 0;
+  Index confirmed_index_ = 0;
   bool has_deleted_file_ = false;  // A copy, so that admitting a command loads no further shared cache line.
   bool admits_commands_ = false;   // is_serving, which only a request other than a command can end within a group.
   bool has_group_space_ = false;   // Every request of the current group may append an entry.

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "node/snapshot/snapshot_loading.h"
+#include "node/snapshot/snapshot_schedule.h"
 
 namespace flatlog {
 namespace {
@@ -176,7 +177,7 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   work_count += receive_fetched_entries();
   work_count += advance_install();
   track_leadership();
-  work_count += admission_.admit_requests(now_ns, disk_.durable_index);
+  work_count += admission_.admit_requests(now_ns, disk_.durable_index, auditor_.get_confirmed_index());
   if (now_ns >= next_timer_ns_) run_timers(now_ns);
   raft_.end_cycle();
   track_leadership();
@@ -193,9 +194,10 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   const bool applies_entries = !is_installing_ && !yields_to_writer;
   if (applies_entries) {
     if (leader_term_ != 0) work_count += replies_.release_held_replies();
-    work_count += apply_entries();
+    if (!must_await_snapshot()) work_count += apply_entries();
     raft_.report_applied_results(parts_.state.get_applied_results());
     auditor_.check_applied_entries();
+    auditor_.run_cycle(!disk_.is_log_full);
     query_count = replies_.complete_queries(log_.get_commit_index(), parts_.replica.clock,
                                             raft_.get_timing().liveness_interval_ns);
   }
@@ -297,7 +299,7 @@ std::size_t Sequencer::advance_install() {
     fetch.install_stage = is_installing_ ? Stage::kGranted : Stage::kIdle;
     return 1;
   }
-  if (stage != Stage::kLoaded) return 0;
+  if (stage != Stage::kLoaded || disk_.durable_index != log_.get_last_index()) return 0;
   // The metadata write also advances the marker, so a disk from before the install is known to be old.
   log_start_index_ = fetch.install_id.index + 1;
   if (is_saving_hard_state_ || hard_state_.log_start_index != log_start_index_) return 0;
@@ -310,6 +312,15 @@ std::size_t Sequencer::advance_install() {
   publish_log();
   fetch.install_stage = Stage::kIdle;
   return 1;
+}
+
+// A snapshot of a state at the end of a full ring could never be confirmed, and so never free the log.
+bool Sequencer::must_await_snapshot() const {
+  if (leader_term_ != 0 || applied_index_ < disk_.durable_index) return false;
+  const std::size_t unwritten_bytes = parts_.ring.get_bytes_after(disk_.durable_index);
+  return unwritten_bytes > get_max_unstorable_bytes(config_.ring_size_bytes) &&
+         admission_.is_log_full(unwritten_bytes) &&
+         parts_.replica.tasks.confirmation.awaited_index <= auditor_.get_confirmed_index();
 }
 
 std::size_t Sequencer::apply_entries() {

@@ -81,6 +81,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   void track_leadership();
   std::size_t receive_fetched_entries();
   std::size_t advance_install();
+  [[nodiscard]] bool must_await_snapshot() const;
   std::size_t apply_entries();
   void apply_group(std::size_t max_count, Nanoseconds commit_time_ns);
   void prefetch_entries();

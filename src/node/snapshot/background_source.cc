@@ -13,7 +13,10 @@ BackgroundSource::BackgroundSource(const ReplicaView& replica, const StateMachin
 
 bool BackgroundSource::follow_log() {
   const Index commit_index = replica_.published.commit_index;
-  const Index last_index = std::min(commit_index, replica_.storage.get_log_writer().get_durable_index());
+  // The record that confirms a snapshot may not fit in the log.
+  const Index last_index = replica_.tasks.confirmation.awaited_index != 0
+                               ? commit_index
+                               : std::min(commit_index, replica_.storage.get_log_writer().get_durable_index());
   const Bytes entries =
       last_index > progress_.applied_index ? reader_.read_entries(state_.get_applied_id(), last_index) : Bytes();
   apply_entries(entries);

@@ -26,10 +26,9 @@ std::uint64_t compute_log_budget_bytes(const StorageStatistics& statistics) {
 
 }  // namespace
 
-bool is_log_space_low(const StorageStatistics& statistics, std::uint64_t further_bytes) {
+bool is_log_space_low(const StorageStatistics& statistics) {
   const std::uint64_t capacity_bytes = statistics.capacity_bytes;
-  return statistics.free_bytes <
-         further_bytes + get_log_reserve_bytes(capacity_bytes) + (capacity_bytes / kMinHeadroomDivisor / 3);
+  return statistics.free_bytes < get_log_reserve_bytes(capacity_bytes) + (capacity_bytes / kMinHeadroomDivisor / 3);
 }
 
 void SnapshotSchedule::record_log_progress(Nanoseconds now_ns, std::uint64_t written_bytes, bool is_catching_up) {

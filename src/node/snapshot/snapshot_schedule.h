@@ -11,9 +11,12 @@ namespace flatlog {
 // The log space that commands may not use, so that consensus can still append.
 constexpr std::uint64_t get_log_reserve_bytes(std::uint64_t capacity_bytes) { return capacity_bytes / 8; }
 
-// Returns whether the free space, less `further_bytes`, is so near the reserve that a snapshot on schedule would have
-// been finished.
-bool is_log_space_low(const StorageStatistics& statistics, std::uint64_t further_bytes = 0);
+// How far a follower applies beyond what its log can store, unless a snapshot awaits its confirmation. The rest of the
+// ring stays free for the entries up to that result record.
+constexpr std::size_t get_max_unstorable_bytes(std::size_t ring_size_bytes) { return ring_size_bytes / 8; }
+
+// Returns whether the free space is so near the reserve that a snapshot on schedule would have been finished.
+bool is_log_space_low(const StorageStatistics& statistics);
 
 // Starts a snapshot as late as leaves enough log space to finish it at the highest log rate so far.
 class SnapshotSchedule {

@@ -13,6 +13,7 @@ namespace flatlog {
 // How far the instance that snapshots are saved from has come.
 struct SourceProgress {
   Index applied_index = 0;
+  std::uint64_t applied_checksum = 0;
   std::uint64_t applied_bytes = 0;  // Since the last load.
   Index requested_index = 0;        // Of the last checkpoint that asked for a snapshot.
   std::uint64_t backlog_count = 0;  // Committed, durable entries that a second instance has not applied.
@@ -23,12 +24,18 @@ struct SourceProgress {
 
   void update_results(const ReplicatedState& state) {
     applied_index = state.get_applied_id().index;
+    applied_checksum = state.get_result_checksum();
     last_matching_index = state.get_result_checker().get_last_matching_index();
     recorded_checksum = state.get_result_checker().get_recorded_checksum();
   }
   [[nodiscard]] bool has_confirmed(const ResultProbe& results) const {
     return last_matching_index >= results.index || recorded_checksum == results.checksum ||
            loaded_checksum == results.checksum;
+  }
+  // `agreed_checksum` is from a ResultNotice. The checksum is chained, so later results confirm the earlier ones.
+  [[nodiscard]] bool is_confirmed_by_notice(const ResultProbe& results, std::uint64_t agreed_checksum) const {
+    return agreed_checksum == results.checksum ||
+           (agreed_checksum == applied_checksum && applied_index >= results.index);
   }
 };
 

@@ -161,9 +161,8 @@ void Snapshotter::postpone_retry(Nanoseconds start_time_ns) {
 bool Snapshotter::write_snapshot() {
   is_saving_ = true;
   const Nanoseconds start_time_ns = replica_.clock.get_monotonic_ns();
-  const std::uint64_t start_log_bytes = replica_.storage.get_statistics().written_bytes.get();
   const auto [writer, info, result_checksum, applied_bytes, paused_ns] = write_content();
-  wait_for_confirmation({info.last_id.index, result_checksum}, start_time_ns, start_log_bytes);
+  wait_for_confirmation({info.last_id.index, result_checksum});
   ProgressLog progress = create_progress_log(replica_, "reads its snapshot back", info.size_bytes);
   if (const std::string damage = writer->find_external_damage({std::bind_front(&ProgressLog::add_bytes, &progress)});
       !damage.empty())
@@ -209,28 +208,27 @@ Snapshotter::WrittenSnapshot Snapshotter::write_content() {
   return {std::move(writer), info, state.read_result_checksum(*view), applied_bytes, pacer.get_paused_ns()};
 }
 
-void Snapshotter::wait_for_confirmation(const ResultProbe& results, Nanoseconds start_time_ns,
-                                        std::uint64_t start_log_bytes) {
+void Snapshotter::wait_for_confirmation(const ResultProbe& results) {
   const StorageStatistics& statistics = replica_.storage.get_statistics();
+  ConfirmationState& confirmation = replica_.tasks.confirmation;
   writer_owner_ = Owner::kWaitingSnapshotter;
+  bool is_confirmed = results.checksum == snapshot_result_checksum_;
   while (!replica_.tasks.latches.has_diverged && !is_writer_requested_) {
-    const bool is_confirmed =
-        results.checksum == snapshot_result_checksum_ || source_.get_progress().has_confirmed(results);
-    if (is_confirmed && replica_.storage.get_log_writer().get_durable_index() >= results.index) break;
-    // A full log could store neither the record, which takes up to an election timeout, nor the entries that the
-    // serving instance has applied from the ring. A damaged one may have lost entries that only this snapshot covers.
-    const double expected_log_bytes =
-        static_cast<double>(statistics.written_bytes.get() - start_log_bytes) *
-        static_cast<double>(replica_.config.election_timeout_ns) /
-        static_cast<double>(std::max(replica_.clock.get_monotonic_ns() - start_time_ns, kMillisecond));
-    if (is_log_space_low(statistics, static_cast<std::uint64_t>(expected_log_bytes)) ||
-        statistics.corrupt_read_count != repaired_read_count_ || has_unrestorable_file_) {
+    // A full log could store neither the record nor the entries that were applied from the ring. A damaged one may have
+    // lost entries that only this snapshot covers.
+    const bool is_log_unusable =
+        is_log_space_low(statistics) || statistics.corrupt_read_count != repaired_read_count_ || has_unrestorable_file_;
+    const SourceProgress progress = source_.get_progress();
+    is_confirmed = is_confirmed || progress.has_confirmed(results) ||
+                   (is_log_unusable && progress.is_confirmed_by_notice(results, confirmation.agreed_checksum));
+    confirmation.awaited_index = is_confirmed ? 0 : results.index;
+    if (is_confirmed && (is_log_unusable || replica_.storage.get_log_writer().get_durable_index() >= results.index))
       break;
-    }
     if (!source_.follow_log()) replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns / 4);
   }
+  confirmation.awaited_index = 0;
   take_writer(Owner::kWaitingSnapshotter, Owner::kSnapshotter);
-  if (is_writer_requested_) throw SaveAborted();
+  if (is_writer_requested_ || (!is_confirmed && !replica_.tasks.latches.has_diverged)) throw SaveAborted();
 }
 
 void Snapshotter::fill_status(ReplicaStatus& status, Nanoseconds now_ns) const {

@@ -15,8 +15,8 @@
 
 namespace flatlog {
 
-// Decides when to save a snapshot, writes it, and publishes it once a result record has confirmed it and the log is
-// durable up to it. It waits while the storage is read-only.
+// Decides when to save a snapshot, writes it, and publishes it once a majority has confirmed its results.
+// It waits while the storage is read-only.
 class Snapshotter final : public Task {
  public:
   // Exclusive use of the snapshot store's writer by another Task. It aborts a save in progress.
@@ -43,7 +43,7 @@ class Snapshotter final : public Task {
   [[nodiscard]] bool is_using_files() const { return writer_owner_ == Owner::kSnapshotter; }
   // Runs `action` while no Task writes a snapshot file. Returns false, without calling it, if one does.
   bool try_run_between_writes(const std::function<void()>& action);
-  // Whether a file stayed deleted after the snapshot files were restored. No result record can be stored then.
+  // Whether a file stayed deleted after the snapshot files were restored.
   [[nodiscard]] bool has_unrestorable_file() const { return has_unrestorable_file_; }
   void set_unrestorable_file(bool is_present) { has_unrestorable_file_ = is_present; }
   // Whether code that came after this process's has computed the snapshot from which the state continues.
@@ -80,9 +80,8 @@ class Snapshotter final : public Task {
   // cannot be read back.
   bool write_snapshot();
   WrittenSnapshot write_content();
-  // Waits until `results` are durable, and a result record confirms or contradicts them, or until the storage needs the
-  // snapshot without that. The other two are of the save's start.
-  void wait_for_confirmation(const ResultProbe& results, Nanoseconds start_time_ns, std::uint64_t start_log_bytes);
+  // Waits until a majority confirms or contradicts `results`, and until the log is durable up to them if it can be.
+  void wait_for_confirmation(const ResultProbe& results);
 
   ReplicaView replica_;
   bool is_observer_;

@@ -887,9 +887,12 @@ TEST_F(EmbeddedScenario, SnapshotRequestIsKeptWhileAnEarlierSnapshotAwaitsItsRec
   for (const ReplicaId id : {1, 2, 3}) EXPECT_EQ(get_node(id).get_status().snapshot_count, 2);
 }
 
-// See journal/bugs/state-machines/unconfirmed-snapshot.md.
-TEST_F(EmbeddedScenario, KnownIssueNearlyFullLogPublishesAnUnconfirmedSnapshot) {
+TEST_F(EmbeddedScenario, NearlyFullLogPublishesNoDivergedSnapshot) {
   start_embedded_cluster(kVersion1, 3, /*segment_size_factor=*/4);
+  // Otherwise the leader would refuse commands before the logs are full.
+  for (const ReplicaId id : {1, 2, 3}) get_node(id).set_ring_size_factor(32);
+  restart_nodes({1, 2, 3}, kVersion1);
+  ASSERT_TRUE(transfer_leadership(1));
   restart_node(2, kUnversionedChange);
   // Without reports, no record confirms a result.
   get_cluster().get_network().set_frame_filter([](HostId source, HostId destination, Bytes frame) {
@@ -899,7 +902,7 @@ TEST_F(EmbeddedScenario, KnownIssueNearlyFullLogPublishesAnUnconfirmedSnapshot) 
   const Index snapshot_index = get_node(2).get_status().snapshot_index;
   pay_amount(800);
   while (get_node(1).get_status().snapshot_count < 2) pay_amount(0);
-  check_known_issue(get_node(2).get_status().snapshot_index == snapshot_index, "a diverged state is published");
+  EXPECT_EQ(get_node(2).get_status().snapshot_index, snapshot_index);
 }
 
 // Both builds have one code id, as after a change outside the code. See

@@ -1,0 +1,33 @@
+# Confirming a snapshot without log space
+
+**Problem.** A snapshot waits for the result record that confirms it. A node with a full log cannot store that record, and only the snapshot
+frees the log. So such a node, or one with a damaged file, published without confirmation, and could replace its last correct state by a diverged one.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Always wait | 29 scenarios had refused commands, because their logs fill in 60 ms and two records took longer. A follower with a full ring waits forever. |
+| Records may use the log's reserve | A follower must store every entry before the record, and the leader does not wait for a minority. |
+| Ask the peers for their checksum at the snapshot's index | They have moved on. A checksum for each index costs 8 bytes per retained entry, and 0.3.0 has none. Not built. |
+| Apply entries without storing them, until a record comes | The state then has no log behind it, and readers rely on committed entries being in the ring or on disk. Not built. |
+| **Use the ring as look-ahead, and a notice when nothing commits** | Chosen. |
+
+## The parts, and what fails without each
+
+| Part | Without it |
+|---|---|
+| A record follows each 1/32 of the log or ring, and a follower reports at once instead of on its timer | The refusals above. With it, none of those scenarios changed. At the default sizes that is one record per 8 MiB, so only above 330 MB/s are there more than before. |
+| A follower applies at most 1/8 of its ring beyond what its log can store, until a written snapshot waits | Its state is at the end of a full ring, where no later record fits. |
+| The leader refuses commands once 3/4 of the smallest ring is unconfirmed | The distance to the next record has no bound. With the default ring, this takes 5 s without a majority's reports at 300,000 commands/s. |
+| The leader announces a checksum that a majority's responses have | If the full follower is needed for the majority, no record commits. |
+| A leader adopts the commit index of a follower without log space | A new leader cannot commit in its term, so it could stay behind that follower, and their checksums would never meet. |
+| A follower with a full log may install a snapshot | I had missed this one. 2 of 1,100 random runs never recovered: the peers no longer retained the record, and an install waited for the blocked log writer. The writer now drains after the downloaded snapshot is published. |
+
+A notice is accepted only while the log is unusable. A record is better, because it also stops a later replay by a changed executable.
+
+**Limits.** A log that a leader of 0.3.0 wrote has no bound on the distance between records, and the leader does not know an observer's ring. If
+such a distance exceeds the ring of a node whose log is full, that node needs a larger ring or a rebuild. A second save after a failed read-back
+has less look-ahead; a restart restores it.
+
+**Tests.** `SnapshotConfirmationScenario`, and `EmbeddedScenario.NearlyFullLogPublishesNoDivergedSnapshot` with the mutation `publish_unconfirmed_snapshot`.

@@ -1,0 +1,153 @@
+// A snapshot waits for a majority's results also when its node cannot store a result record, and that wait ends.
+#include "simulation/raw_client.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace flatlog {
+namespace {
+
+constexpr Nanoseconds kForever = 1000 * kSecond;
+constexpr std::size_t kCommandBytes = 1000;
+
+// The parameter selects a second instance.
+class SnapshotConfirmationScenario : public Scenario, public testing::WithParamInterface<bool> {
+ protected:
+  void start_replicas(std::size_t replica_count) {
+    start_cluster({.replica_count = replica_count, .node = {.forces_second_instance = GetParam()}});
+    converge_cluster();
+  }
+
+  // Replica 3 saves nothing, while the others keep up. Its log then lacks about `unstored_count` commands.
+  void overfill_log_of_replica_3(Index unstored_count) {
+    get_node(3).pause_task("snapshotter", kForever);
+    while (get_status(3).log_free_bytes != 0 ||
+           get_status(1).commit_index < get_status(3).durable_index + unstored_count) {
+      commit_commands(1, kCommandBytes);
+      advance_time(10 * kMillisecond);
+    }
+  }
+
+  void drop_reports() {
+    set_drop_rule([](const PeerFrame& frame) { return frame.type == PeerMessageType::kSettingsReport; });
+  }
+
+  void nearly_fill_log_of_replica_1() {
+    get_node(1).pause_task("snapshotter", kForever);
+    while (get_status(1).log_free_bytes > get_status(1).log_capacity_bytes * 4 / 25) {
+      commit_commands(1, kCommandBytes / 4);
+      advance_time(10 * kMillisecond);
+    }
+  }
+
+  // Replica 1 applies a command whose result no other replica reports, and then resumes its snapshotter. A second
+  // instance may save an earlier state.
+  void expect_publication_only_with_a_majority() {
+    const Index previous_snapshot_index = get_status(1).snapshot_index;
+    const Index index = get_node(1).get_last_index() + 1;
+    commit_commands(1);
+    crash_nodes({2, 3});
+    get_node(1).pause_task("snapshotter", 0);
+    advance_time(5 * kSecond);
+    EXPECT_LT(get_status(1).snapshot_index, index);
+    start_nodes({2, 3});
+    wait_until("a snapshot is published", [&] { return get_status(1).snapshot_index > previous_snapshot_index; });
+  }
+};
+
+TEST_P(SnapshotConfirmationScenario, NearlyFullLogWaitsForAMajority) {
+  start_replicas(3);
+  nearly_fill_log_of_replica_1();
+  expect_publication_only_with_a_majority();
+  converge_cluster();
+}
+
+TEST_P(SnapshotConfirmationScenario, TruncatedSnapshotIsReplacedOnlyWithAMajority) {
+  start_replicas(3);
+  ASSERT_TRUE(send_request(1, RequestType::kCheckpoint, view_bytes(CheckpointRequest{1})).is_ok());
+  wait_until("the first snapshot", [&] { return get_status(1).snapshot_index != 0; });
+  get_node(1).pause_task("snapshotter", kForever);
+  for (const char* name : {"snapshot-0", "snapshot-1"}) get_node(1).get_disk().overwrite_file(name, {});
+  expect_publication_only_with_a_majority();
+  converge_cluster();
+}
+
+TEST_P(SnapshotConfirmationScenario, FollowerWithAFullLogAndRingFindsTheRecordInItsRing) {
+  start_replicas(3);
+  overfill_log_of_replica_3(200);
+  get_node(3).pause_task("snapshotter", 0);
+  converge_cluster();
+}
+
+TEST_P(SnapshotConfirmationScenario, LeaderKeepsRecordsWithinOneRing) {
+  start_replicas(3);
+  RawClient client(get_cluster(), 1);
+  const SessionId session_id = client.register_session();
+  overfill_log_of_replica_3(2);
+  drop_reports();
+  ReplyHeader reply{.status = Status::kOk};
+  for (Sequence sequence = 1; sequence <= 100 && reply.status == Status::kOk; ++sequence) {
+    advance_time(10 * kMillisecond);
+    reply = client.execute_command(session_id, sequence, get_history().create_command(kCommandBytes), sequence);
+  }
+  EXPECT_EQ(reply.reason, Reason::kRingFull);
+  heal_network();
+  advance_time(kSecond);
+  commit_commands(40, kCommandBytes);
+  get_node(3).pause_task("snapshotter", 0);
+  converge_cluster();
+}
+
+TEST_P(SnapshotConfirmationScenario, FollowerWithAFullLogInstallsASnapshotIfItsRecordIsNotRetained) {
+  start_replicas(3);
+  overfill_log_of_replica_3(2);
+  drop_reports();
+  commit_commands(2);
+  set_drop_rule([](const PeerFrame& frame) { return frame.destination == 3; });
+  const Index last_index = get_node(3).get_last_index();
+  while (get_status(2).first_retained_index < last_index + 100) {
+    commit_commands(1, kCommandBytes);
+    advance_time(10 * kMillisecond);
+  }
+  get_node(3).pause_task("snapshotter", 0);
+  heal_network();
+  converge_cluster();
+}
+
+// No record can commit before replica 3 has published its snapshot.
+TEST_P(SnapshotConfirmationScenario, FollowerThatTheMajorityNeedsIsConfirmedWithoutARecord) {
+  for (const ReplicaId failed_id : {2, 1}) {
+    start_replicas(3);
+    overfill_log_of_replica_3(2);
+    drop_reports();
+    commit_commands(3);
+    advance_time(50 * kMillisecond);  // For the last record that the earlier reports allow.
+    // Only replica 3 learns that the last command is committed.
+    set_drop_rule([](const PeerFrame& frame) {
+      return frame.type == PeerMessageType::kSettingsReport ||
+             (frame.destination == 2 && frame.bytes.size() <= sizeof(AppendRequest));
+    });
+    commit_commands(1);
+    set_drop_rule([](const PeerFrame& frame) { return frame.destination == 2; });
+    advance_time(20 * kMillisecond);
+    crash_nodes({failed_id});
+    heal_network();
+    if (failed_id == 1) elect_leader(2);
+    get_node(3).pause_task("snapshotter", 0);
+    wait_until("replica 3 frees its log", [&] { return get_status(3).snapshot_index != 0; });
+    advance_time(kSecond);
+    commit_commands(1);
+  }
+}
+
+TEST_P(SnapshotConfirmationScenario, OnlyVoterConfirmsItsOwnResults) {
+  start_replicas(1);
+  nearly_fill_log_of_replica_1();
+  commit_commands(1);
+  get_node(1).get_disk().delete_file("segment-0000");
+  get_node(1).pause_task("snapshotter", 0);
+  wait_until("a snapshot is published", [&] { return get_status(1).snapshot_index != 0; });
+}
+
+INSTANTIATE_TEST_SUITE_P(Sources, SnapshotConfirmationScenario, testing::Bool());
+
+}  // namespace
+}  // namespace flatlog
