@@ -261,7 +261,12 @@ TEST_F(RecoveryRuleScenario, VoterThatWasOnceDamagedIsWaitedFor) {
   set_drop_rule([](const PeerFrame& frame) { return frame.destination == 3 || frame.destination == 4; });
   commit_commands(3);
   for (const ReplicaId id : {1, 2}) reboot_with_disk(id, images[id - 1]);
-  get_node(5).pause_process(get_cluster().get_config().recovery_timeout_ns * 3 / 4);
+  // Replicas 1 and 2 know that replica 5 is no longer damaged, so one of the other two must campaign.
+  set_drop_rule(
+      [](const PeerFrame& frame) { return frame.source <= 2 && frame.type == PeerMessageType::kPreVoteRequest; });
+  const Nanoseconds pause_ns = get_cluster().get_config().recovery_timeout_ns * 3 / 4;
+  get_node(5).pause_process(pause_ns);
+  advance_time(pause_ns);
   recover_with({});
 }
 
