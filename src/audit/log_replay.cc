@@ -32,19 +32,18 @@ std::optional<Index> find_snapshot(EntryStream stream) {
 
 }  // namespace
 
-LogReplay::LogReplay(AuditSource source, const StateMachineType& type, ReplayMode mode)
+LogReplay::LogReplay(AuditSource source, const StateMachineType& type, PageSize page_size)
     : source_(std::move(source)),
-      state_(type, mode == ReplayMode::kServer ? PageSize::kHuge : PageSize::kNormal),
+      state_(type, page_size),
       access_(source_.config_path, source_.archive_directories, source_.certificate_name, source_.node_id,
               source_.unavailable_timeout_ns) {
   check_state_machine(access_.get_state_machine_name(), type);
-  access_.set_merges_frames(mode == ReplayMode::kLibrary);
 }
 
 void LogReplay::set_range(Index start_index, Index last_index) {
   start_index_ = start_index;
   last_index_ = last_index;
-  stream_.emplace(access_.open_stream({}, last_index, source_.on_disconnect));
+  stream_ = access_.open_stream({}, last_index, source_.on_disconnect);
 }
 
 void LogReplay::set_latest_range(Index commit_index) {
@@ -71,10 +70,11 @@ bool LogReplay::apply_entries(Nanoseconds timeout_ns, const std::function<void(c
   };
   if (!wait_for_task(timeout_ns)) return false;
   if (!is_started_ && start_index_ > 0) {
-    if (log_ && !is_start_committed_ && !check_start_index(get_remaining_ns())) return false;
-    is_start_committed_ = true;
-    start_check_.reset();
-    start_task([this] { load_snapshot(); });
+    start_task([this] {
+      if (log_ && !is_start_committed_) check_start_index();
+      is_start_committed_ = true;
+      load_snapshot();
+    });
     if (!wait_for_task(get_remaining_ns())) return false;
   }
   is_started_ = true;
@@ -94,22 +94,20 @@ bool LogReplay::apply_entries(Nanoseconds timeout_ns, const std::function<void(c
   return true;
 }
 
-bool LogReplay::check_start_index(Nanoseconds timeout_ns) {
-  if (!start_check_) start_check_.emplace(open_stream({.first_index = start_index_ + 1, .is_subscriber = true}));
-  const Nanoseconds start_time_ns = read_monotonic_ns();
+void LogReplay::check_start_index() {
+  EntryStream stream = open_stream({.first_index = start_index_ + 1, .is_subscriber = true});
   try {
-    do {
-      start_check_->read_entries(std::min(timeout_ns, kMillisecond));
-      if (start_check_->get_commit_index() >= start_index_ || start_check_->get_first_available_index()) return true;
-    } while (read_monotonic_ns() - start_time_ns < timeout_ns);
+    while (stream.get_commit_index() < start_index_ && !stream.get_first_available_index()) {
+      if (stop_source_.stop_requested()) throw_error("the reader was closed");
+      stream.read_entries(kMillisecond);
+    }
   } catch (const IndexNotRetained&) {
-    return true;  // The archives may have the entry.
+    return;  // The archives may have the entry.
   }
-  return false;
 }
 
 void LogReplay::start_task(const std::function<void()>& function) {
-  if (!log_) return function();
+  stream_->stop_thread();
   task_ = std::async(std::launch::async, function);
 }
 
@@ -137,7 +135,8 @@ void LogReplay::load_snapshot() {
 }
 
 Bytes LogReplay::read_entries(Nanoseconds timeout_ns) {
-  if (stream_->get_next_index() != get_applied_index() + 1) stream_->seek_after_entry(get_state().get_applied_id());
+  if (stream_->get_status().previous.index != get_applied_index())
+    stream_->seek_after_entry(get_state().get_applied_id());
   try {
     const Bytes entries = stream_->read_entries(std::min(timeout_ns, kMaxReadTimeoutNs));
     if (!entries.empty()) return entries;
@@ -153,7 +152,7 @@ Bytes LogReplay::read_entries(Nanoseconds timeout_ns) {
     skip_to_snapshot(snapshot_index);
     return {};
   }
-  if (!log_) {
+  if (!log_ && stream_->get_status().is_finished) {
     if (start_index_ != kMaxIndex && get_applied_index() < start_index_) {
       throw_error("index {} was requested, but the files end before index {}", start_index_ + 1,
                   get_applied_index() + 1);
@@ -161,11 +160,13 @@ Bytes LogReplay::read_entries(Nanoseconds timeout_ns) {
     is_archive_exhausted_ = true;
     return {};
   }
+  // A search stops the stream's thread until this read, so the interval starts here.
+  if (search_time_ns_ == kNoDeadline) search_time_ns_ = read_monotonic_ns() + kSearchIntervalNs;
   // The stream waits for a node that is full or does not answer. A snapshot skips nothing, and need not.
-  if (const std::optional<Index> index = stream_->get_first_available_index();
+  if (const std::optional<Index> index = stream_->get_status().first_available_index;
       index && read_monotonic_ns() >= search_time_ns_) {
     start_task([this, index] {
-      if (!select_newer_snapshot(*index, 0)) search_time_ns_ = read_monotonic_ns() + kSearchIntervalNs;
+      if (!select_newer_snapshot(*index, 0)) search_time_ns_ = kNoDeadline;
     });
   }
   return {};

@@ -13,15 +13,11 @@
 
 namespace flatlog {
 
-// kServer is for a process that does little else. It takes huge pages, and applies each frame while that is in the
-// cache.
-enum class ReplayMode : std::uint8_t { kLibrary, kServer };
-
 // Brings a copy of the state to `start_index` and then on to `last_index`, from a cluster and archives.
 class LogReplay {
  public:
   // `type` outlives it. Throws Error if the source is empty, or is not of one cluster of that type.
-  LogReplay(AuditSource source, const StateMachineType& type, ReplayMode mode = ReplayMode::kLibrary);
+  LogReplay(AuditSource source, const StateMachineType& type, PageSize page_size = PageSize::kNormal);
   ~LogReplay() { stop_source_.request_stop(); }
   LogReplay(const LogReplay&) = delete;
   LogReplay& operator=(const LogReplay&) = delete;
@@ -44,7 +40,7 @@ class LogReplay {
   bool apply_entries(Nanoseconds timeout_ns, const std::function<void(const Entry&)>& on_applied,
                      const std::function<void(const Entry&)>& before_apply = {});
 
-  // See RemoteLog::query_commit_index. Returns nullopt without a cluster.
+  // See RemoteLog::query_commit_index. Returns nullopt without a cluster. Call it before apply_entries.
   std::optional<Index> query_commit_index(Index sufficient_index);
 
   // Whether a snapshot request has outlasted apply_entries. Until a later call has waited for it, its thread owns the
@@ -58,14 +54,14 @@ class LogReplay {
   [[nodiscard]] const ReplicatedState& get_state() const { return state_.get_state(); }
   // See EntryStream::get_up_to_date_time_ns. Returns 0 without a cluster.
   [[nodiscard]] Nanoseconds get_up_to_date_time_ns() const {
-    return stream_ && stream_->get_live_stream() != nullptr ? stream_->get_live_stream()->get_up_to_date_time_ns() : 0;
+    return stream_ ? stream_->get_status().up_to_date_time_ns : 0;
   }
 
  private:
   EntryStream open_stream(EntryStreamOptions options);
-  // Returns whether start_index is known to be committed within `timeout_ns`. Throws IndexBeyondLog.
-  bool check_start_index(Nanoseconds timeout_ns);
-  // Runs `function`, which may block in snapshot requests, on another thread. Without a cluster, it runs it at once.
+  // Blocks until start_index is known to be committed. Throws IndexBeyondLog.
+  void check_start_index();
+  // Runs `function`, which may block in snapshot requests, on another thread.
   void start_task(const std::function<void()>& function);
   // Returns false if the task still runs after `timeout_ns`. Throws its exception.
   bool wait_for_task(Nanoseconds timeout_ns);
@@ -87,8 +83,7 @@ class LogReplay {
   LogAccess access_;
   RemoteLog* log_ = access_.get_remote_log();
   const ArchiveReader* archive_ = access_.get_archive();
-  std::optional<ChainedStream> stream_;
-  std::optional<EntryStream> start_check_;  // Set while check_start_index has no result.
+  std::unique_ptr<BackgroundStream> stream_;  // Its thread is stopped before each other use of access_.
   Index min_snapshot_index_ = 1;
   Index start_index_ = 0;
   Index last_index_ = kMaxIndex;

@@ -28,7 +28,7 @@ EventFollower::EventFollower(AuditSource source, Index first_index, EventPublish
 }
 
 void EventFollower::start_replay() {
-  replay_.emplace(source_, publisher_.get_type(), ReplayMode::kServer).set_range(start_index_, kMaxIndex);
+  replay_.emplace(source_, publisher_.get_type(), PageSize::kHuge).set_range(start_index_, kMaxIndex);
 }
 
 void EventFollower::follow_log(Nanoseconds timeout_ns) {

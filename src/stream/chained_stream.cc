@@ -29,6 +29,16 @@ Nanoseconds ChainedStream::get_monotonic_ns() const {
   return live_ ? live_->get_clock().get_monotonic_ns() : read_monotonic_ns();
 }
 
+LogStreamStatus ChainedStream::get_status() const {
+  if (!live_) return {previous_, is_finished()};
+  return {previous_,
+          is_finished(),
+          is_reading_archive_ || live_->has_healthy_source(),
+          live_->get_commit_index(),
+          live_->get_up_to_date_time_ns(),
+          live_->get_first_available_index()};
+}
+
 Bytes ChainedStream::read_entries(Nanoseconds timeout_ns) {
   if (!live_) return is_finished() ? Bytes() : read_only_archive();
   if (is_reading_archive_) {
@@ -78,7 +88,7 @@ Bytes ChainedStream::read_only_archive() {
   if (!entries.empty()) return entries;
   archive_->check_position(previous_);
   if (last_index_ != kMaxIndex) {
-    throw_error("index {} was requested, but the files end before index {}", last_index_, get_next_index());
+    throw_error("index {} was requested, but the files end before index {}", last_index_, previous_.index + 1);
   }
   is_archive_exhausted_ = true;
   return {};

@@ -1,42 +1,34 @@
-// The archives and the live log as one stream. Subscribers, audit readers and the event server all read through this.
+// The archives and the live log as one stream.
 #pragma once
 
 #include "archive/archive_stream.h"
-#include "stream/entry_stream.h"
+#include "stream/log_stream.h"
 
 namespace flatlog {
 
 // It reads from the nodes. When none has the next entry, it reads the archives to their end, and then returns to the
 // nodes. The checksum chain is verified across each change.
-class ChainedStream {
+class ChainedStream final : public LogStream {
  public:
   // `archive` may be null, and otherwise outlives the stream.
-  ChainedStream(EntryStream live, ArchiveStream* archive = nullptr);  // NOLINT(google-explicit-constructor)
+  explicit ChainedStream(EntryStream live, ArchiveStream* archive = nullptr);
   // Without a cluster. It finishes at the end of the archives if last_index is kMaxIndex.
   ChainedStream(ArchiveStream& archive, const ReadPosition& position, Index last_index);
 
   // As EntryStream::read_entries, whose exceptions it throws only if the archives lack the next entry too. It also
   // throws as ArchiveStream::read_entries does, but ArchiveGap only without a cluster.
-  Bytes read_entries(Nanoseconds timeout_ns);
-  // As in EntryStream.
-  void seek_after_entry(const EntryId& previous);
-  // As in EntryStream. Throws Error without a cluster.
-  std::optional<SnapshotInfo> download_snapshot(const SnapshotHandler& handle_snapshot);
+  Bytes read_entries(Nanoseconds timeout_ns) override;
+  void seek_after_entry(const EntryId& previous) override;
+  std::optional<SnapshotInfo> download_snapshot(const SnapshotHandler& handle_snapshot) override;
 
-  [[nodiscard]] bool is_finished() const { return is_archive_exhausted_ || previous_.index >= last_index_; }
-  [[nodiscard]] const EntryId& get_previous_id() const { return previous_; }
-  [[nodiscard]] Index get_next_index() const { return previous_.index + 1; }
-  // Null without a cluster. Its position is not this stream's while the archives are read.
-  [[nodiscard]] const EntryStream* get_live_stream() const { return live_ ? &*live_ : nullptr; }
-  // Null without archives.
-  [[nodiscard]] const ArchiveReader* get_archive() const { return archive_ ? &archive_->get_reader() : nullptr; }
-  // See EntryStream. Returns nullopt while the archives are read.
-  [[nodiscard]] std::optional<Index> get_first_available_index() const {
-    return is_reading_archive_ ? std::nullopt : live_->get_first_available_index();
+  [[nodiscard]] LogStreamStatus get_status() const override;
+  [[nodiscard]] const ArchiveReader* get_archive() const override {
+    return archive_ == nullptr ? nullptr : &archive_->get_reader();
   }
-  [[nodiscard]] Nanoseconds get_monotonic_ns() const;
+  [[nodiscard]] Nanoseconds get_monotonic_ns() const override;
 
  private:
+  [[nodiscard]] bool is_finished() const { return is_archive_exhausted_ || previous_.index >= last_index_; }
   Bytes read_live_entries(Nanoseconds timeout_ns);
   Bytes read_only_archive();
   Bytes read_archive();

@@ -5,29 +5,29 @@
 
 namespace flatlog {
 
-CommandReader::CommandReader(ChainedStream stream, const Config& config, const StateMachineType* type,
+CommandReader::CommandReader(std::unique_ptr<LogStream> stream, const Config& config, const StateMachineType* type,
                              const StartPoint& start)
     : stream_(std::move(stream)),
       min_timestamp_ns_(start.get_min_timestamp_ns()),
-      may_skip_entries_(start.mode == StartMode::kEarliest && stream_.get_previous_id() == EntryId()) {
+      may_skip_entries_(start.mode == StartMode::kEarliest && stream_->get_status().previous == EntryId()) {
   if (type == nullptr) return;
   CHECK(start.mode == StartMode::kPosition);
-  if (stream_.get_next_index() != 1) {
+  if (get_next_index() != 1) {
     throw_error("first_index={} cannot be used with state_machine_type; start at 1, or call load_snapshot",
-                stream_.get_next_index());
+                get_next_index());
   }
   local_state_ = std::make_unique<LocalState>(config, *type);
 }
 
 std::span<const CommittedCommand> CommandReader::read_commands(Nanoseconds timeout_ns) {
   check_state_is_complete();
-  if (last_delivered_id_) stream_.seek_after_entry(*last_delivered_id_);
+  if (last_delivered_id_) stream_->seek_after_entry(*last_delivered_id_);
   last_delivered_id_.reset();
   commands_.clear();
-  const Nanoseconds start_time_ns = stream_.get_monotonic_ns();
+  const Nanoseconds start_time_ns = stream_->get_monotonic_ns();
   while (commands_.empty()) {
-    const Nanoseconds elapsed_ns = stream_.get_monotonic_ns() - start_time_ns;
-    const EntryId previous = stream_.get_previous_id();
+    const Nanoseconds elapsed_ns = stream_->get_monotonic_ns() - start_time_ns;
+    const EntryId previous = stream_->get_status().previous;
     std::optional<Bytes> entries = read_entries(std::max(timeout_ns, elapsed_ns) - elapsed_ns);
     if (!entries) continue;
     if (entries->empty()) break;
@@ -48,16 +48,16 @@ std::span<const CommittedCommand> CommandReader::read_commands(Nanoseconds timeo
 
 std::optional<Bytes> CommandReader::read_entries(Nanoseconds timeout_ns) {
   const auto find_archived_index = [&] {
-    const ArchiveReader* archive = stream_.get_archive();
-    return archive == nullptr ? kMaxIndex : archive->find_entry_above(stream_.get_next_index());
+    const ArchiveReader* archive = stream_->get_archive();
+    return archive == nullptr ? kMaxIndex : archive->find_entry_above(get_next_index());
   };
   try {
-    return stream_.read_entries(timeout_ns);
+    return stream_->read_entries(timeout_ns);
   } catch (const IndexNotRetained& error) {
     const Index index = std::min(error.get_first_available_index(), find_archived_index());
     if (try_pass_gap(index)) return std::nullopt;
     if (index == error.get_first_available_index()) throw;
-    throw IndexNotRetained(stream_.get_next_index(), index, error.get_unanswered_node_ids());
+    throw IndexNotRetained(get_next_index(), index, error.get_unanswered_node_ids());
   } catch (const ArchiveGap& error) {
     const Index index = find_archived_index();
     if (index == kMaxIndex) throw;
@@ -67,26 +67,21 @@ std::optional<Bytes> CommandReader::read_entries(Nanoseconds timeout_ns) {
 }
 
 bool CommandReader::try_pass_gap(Index first_available_index) {
-  const EntryId previous = stream_.get_previous_id();
-  const ArchiveReader* archive = stream_.get_archive();
+  const EntryId previous = stream_->get_status().previous;
+  const ArchiveReader* archive = stream_->get_archive();
   if (archive != nullptr &&
       first_available_index == compute_restored_first_index(previous.index + 1, archive->get_cluster_id())) {
-    stream_.seek_after_entry({first_available_index - 1, previous.term, previous.checksum});
+    stream_->seek_after_entry({first_available_index - 1, previous.term, previous.checksum});
     return true;
   }
-  if (may_skip_entries_) stream_.seek_after_entry({.index = first_available_index - 1});
+  if (may_skip_entries_) stream_->seek_after_entry({.index = first_available_index - 1});
   return may_skip_entries_;
-}
-
-Index CommandReader::get_commit_index() const {
-  const EntryStream* live = stream_.get_live_stream();
-  return live == nullptr ? 0 : live->get_commit_index();
 }
 
 void CommandReader::seek_to_index(Index index) {
   if (local_state_) throw_error("seek_to_index({}) would leave a gap in the state machine; use load_snapshot", index);
   check_first_index(index);
-  stream_.seek_after_entry({.index = index - 1});
+  stream_->seek_after_entry({.index = index - 1});
   last_delivered_id_.reset();
   may_skip_entries_ = false;
   min_timestamp_ns_ = StartPoint().get_min_timestamp_ns();
@@ -94,14 +89,14 @@ void CommandReader::seek_to_index(Index index) {
 
 Index CommandReader::load_snapshot() {
   if (!local_state_) throw_error("load_snapshot needs SubscriberOptions::state_machine_type");
-  const auto info = stream_.download_snapshot([&](Term /*term*/, const SnapshotInfo& snapshot, SnapshotInput& input) {
+  const auto info = stream_->download_snapshot([&](Term /*term*/, const SnapshotInfo& snapshot, SnapshotInput& input) {
     is_state_incomplete_ = true;
     SnapshotBuffer buffer(input, snapshot.size_bytes);
     local_state_->state.load_snapshot(buffer);
     is_state_incomplete_ = false;
   });
   if (!info) {
-    throw_error("no node has a snapshot between index {} and last_index; use read_commands", stream_.get_next_index());
+    throw_error("no node has a snapshot between index {} and last_index; use read_commands", get_next_index());
   }
   last_delivered_id_.reset();
   return info->last_id.index;

@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
-#include "stream/chained_stream.h"
 #include "stream/local_state.h"
+#include "stream/log_stream.h"
 
 namespace flatlog {
 
@@ -22,19 +22,20 @@ inline CommittedCommand make_committed_command(const Entry& entry) {
 class CommandReader {
  public:
   // `config` is used only with `type`, which may be null. For kLatest and kTime, `stream` is already at `start`.
-  CommandReader(ChainedStream stream, const Config& config, const StateMachineType* type, const StartPoint& start = {});
+  CommandReader(std::unique_ptr<LogStream> stream, const Config& config, const StateMachineType* type,
+                const StartPoint& start = {});
 
   std::span<const CommittedCommand> read_commands(Nanoseconds timeout_ns);
   void seek_to_index(Index index);
   Index load_snapshot();
   [[nodiscard]] const StateMachine& get_state_machine() const;
   [[nodiscard]] ReadPosition get_position() const {
-    const EntryId previous = last_delivered_id_.value_or(stream_.get_previous_id());
+    const EntryId previous = last_delivered_id_.value_or(stream_->get_status().previous);
     return {previous.index + 1, previous.checksum};
   }
   [[nodiscard]] Index get_next_index() const { return get_position().next_index; }
-  [[nodiscard]] Index get_commit_index() const;
-  [[nodiscard]] bool is_finished() const { return !last_delivered_id_ && stream_.is_finished(); }
+  [[nodiscard]] Index get_commit_index() const { return stream_->get_status().commit_index; }
+  [[nodiscard]] bool is_finished() const { return !last_delivered_id_ && stream_->get_status().is_finished; }
 
  private:
   // Returns nullopt after it has passed indexes that the reader does not need.
@@ -43,7 +44,7 @@ class CommandReader {
   bool try_pass_gap(Index first_available_index);
   void check_state_is_complete() const;
 
-  ChainedStream stream_;
+  std::unique_ptr<LogStream> stream_;
   Nanoseconds min_timestamp_ns_;
   bool may_skip_entries_;  // With kEarliest, until the first entry.
   std::unique_ptr<LocalState> local_state_;

@@ -10,10 +10,6 @@
 namespace flatlog {
 namespace {
 
-// A rare read may exceed its timeout by this fraction of the time since the previous one.
-constexpr Nanoseconds kRareReadDivisor = 10;
-constexpr std::size_t kMergeLimitBytes = kMebibyte;
-
 constexpr const char* kRestoreHint =
     ". If the cluster was restored, it lacks the old one's commands above the restored index; reconcile those";
 
@@ -59,8 +55,6 @@ EntryStream::EntryStream(const Config& config, Network& network, Clock& clock, E
       timing_(config),
       cluster_id_(config.cluster_id),
       options_(std::move(options)),
-      rare_read_interval_ns_(std::min(kSecond, config.subscriber_timeout_ns / 4)),
-      read_end_time_ns_(clock.get_monotonic_ns()),
       silent_nodes_(timing_),
       rate_meter_(config),
       source_rates_(timing_),
@@ -75,7 +69,6 @@ EntryStream::EntryStream(const Config& config, Network& network, Clock& clock, E
     options_.retention_timeout_ns = timing_.probe_interval_ns;
     options_.skips_full_nodes = true;
   }
-  if (options_.merges_frames) merged_entries_.reserve(kMergeLimitBytes + options_.max_batch_bytes);
   seek_to_index(options_.first_index);
   previous_.checksum = options_.previous_checksum;
 }
@@ -117,24 +110,13 @@ StreamConnectionOptions EntryStream::get_connection_options(StreamFrameType type
 
 EntryBatch EntryStream::read_entries(Nanoseconds timeout_ns) {
   const Nanoseconds start_time_ns = clock_.get_monotonic_ns();
-  // A node closes a connection whose handshake or request is late, so a caller that reads rarely connects within one
-  // call.
-  const Nanoseconds idle_ns = start_time_ns - read_end_time_ns_;
-  const bool is_rare_read = options_.is_subscriber && idle_ns >= rare_read_interval_ns_;
-  const Nanoseconds connect_timeout_ns =
-      is_rare_read ? std::min(idle_ns / kRareReadDivisor, timing_.silence_timeout_ns) : 0;
-  const auto get_remaining_ns = [&] {
-    const Nanoseconds now_ns = clock_.get_monotonic_ns();
-    record_pause(now_ns - std::exchange(read_end_time_ns_, now_ns));
-    const Nanoseconds limit_ns = std::max(timeout_ns, is_source_healthy_ ? 0 : connect_timeout_ns);
-    return std::max<Nanoseconds>(limit_ns - (read_end_time_ns_ - start_time_ns), 0);
-  };
   while (!is_finished()) {
-    const Nanoseconds remaining_ns = get_remaining_ns();
+    const Nanoseconds elapsed_ns = clock_.get_monotonic_ns() - start_time_ns;
+    const Nanoseconds remaining_ns = std::max(timeout_ns, elapsed_ns) - elapsed_ns;
     try {
       // The probes and the rate are checked even while one frame takes long.
       const std::optional<EntryBatch> batch = read_batch(std::min(remaining_ns, timing_.heartbeat_interval_ns));
-      if (batch && !batch->entries.empty()) return options_.merges_frames ? merge_frames(*batch) : *batch;
+      if (batch && !batch->entries.empty()) return *batch;
       if (!batch && remaining_ns <= 0) break;
     } catch (const StreamFailure& failure) {
       handle_failure(failure);
@@ -152,7 +134,6 @@ EntryBatch EntryStream::read_entries(Nanoseconds timeout_ns) {
 }
 
 std::optional<EntryBatch> EntryStream::read_batch(Nanoseconds timeout_ns) {
-  if (deferred_error_) std::rethrow_exception(std::exchange(deferred_error_, nullptr));
   if (std::exchange(needs_new_connection_, false) && is_source_healthy_) restart_pass(get_source_id(), 0);
   if (is_source_healthy_) leave_slow_source();
   if (is_source_healthy_) poll_probes();
@@ -163,23 +144,6 @@ std::optional<EntryBatch> EntryStream::read_batch(Nanoseconds timeout_ns) {
     return std::nullopt;
   }
   return receive_batch(timeout_ns);
-}
-
-EntryBatch EntryStream::merge_frames(EntryBatch batch) {
-  merged_entries_.assign(batch.entries.begin(), batch.entries.end());
-  try {
-    while (merged_entries_.size() < kMergeLimitBytes && !is_finished()) {
-      const std::optional<EntryBatch> next_batch = receive_batch(0);
-      if (!next_batch) break;
-      if (next_batch->entries.empty()) continue;
-      batch = *next_batch;
-      merged_entries_.insert(merged_entries_.end(), batch.entries.begin(), batch.entries.end());
-    }
-  } catch (const std::exception&) {
-    deferred_error_ = std::current_exception();
-  }
-  batch.entries = merged_entries_;
-  return batch;
 }
 
 std::optional<EntryBatch> EntryStream::receive_batch(Nanoseconds timeout_ns) {

@@ -2,7 +2,6 @@
 // archive and the benchmark's verifier all read through this.
 #pragma once
 
-#include <exception>
 #include <functional>
 #include <list>
 #include <map>
@@ -28,9 +27,6 @@ struct EntryStreamOptions {
   std::uint64_t previous_checksum = 0;  // See ReadPosition.
   Index last_index = kMaxIndex;
   std::size_t max_batch_bytes = 128 * kKibibyte;  // At least kMaxEntryBytes.
-  // A read also returns the later frames that have arrived, until it has 1 MiB. For a caller with a fixed cost per
-  // read.
-  bool merges_frames = false;
   Nanoseconds unavailable_timeout_ns = 10 * kSecond;
   // This many interrupted snapshot transfers restart that timeout. The limit ends a download that can never finish.
   std::size_t max_interruption_count = 8;
@@ -70,7 +66,8 @@ struct EntryBatch {
 // exceptions propagate, and is called again from the start if a download fails.
 using SnapshotHandler = std::function<void(Term term, const SnapshotInfo& info, SnapshotReader& content)>;
 
-// For one thread or Task. It remains usable after IndexNotRetained and ClusterUnavailable.
+// For one thread or Task, which reads without long pauses unless a source is healthy. It remains usable after
+// IndexNotRetained and ClusterUnavailable.
 class EntryStream {
  public:
   // Does no I/O. Throws Error if first_index is 0.
@@ -144,14 +141,6 @@ class EntryStream {
     // ---- Of this pass ----
     std::optional<Index> first_available_index;
     std::map<ReplicaId, Disconnect> disconnects;
-    // Its failures may precede the caller's pauses, so those count only from the next pass.
-    Nanoseconds retention_pause_ns = 0;    // Counted towards retention_timeout_ns.
-    Nanoseconds unavailable_pause_ns = 0;  // Counted towards unavailable_timeout_ns.
-  };
-
-  struct FailureTimes {
-    Nanoseconds first_ns = 0;
-    Nanoseconds adjusted_ns = 0;  // Later by the pauses that do not count.
   };
 
   // entry_stream.cc
@@ -162,8 +151,6 @@ class EntryStream {
   std::optional<EntryBatch> read_batch(Nanoseconds timeout_ns);
   // The same for one frame of connection_.
   std::optional<EntryBatch> receive_batch(Nanoseconds timeout_ns);
-  // Appends the frames that have arrived. The position is already past `batch`, so an error waits for the next read.
-  EntryBatch merge_frames(EntryBatch batch);
   void update_up_to_date_time();
   EntryBatch verify_batch(const StreamFrame& frame);
   [[noreturn]] void throw_conflict(const StreamHeader& header);
@@ -178,8 +165,6 @@ class EntryStream {
   void mark_source_healthy();
 
   // entry_stream_failover.cc
-  // The stream has not run for `pause_ns`, so a node that failed before may have recovered.
-  void record_pause(Nanoseconds pause_ns);
   // Returns false if no attempt is due.
   bool start_next_attempt();
   void handle_failure(const StreamFailure& failure);
@@ -191,8 +176,8 @@ class EntryStream {
   [[nodiscard]] bool has_undecided_source(const std::map<ReplicaId, Disconnect>& disconnects) const;
   [[nodiscard]] bool may_retain_next_entry(ReplicaId id) const;
   // Throws IndexNotRetained, unless one of the nodes of `disconnects` is to be awaited. Returns whether that wait has
-  // a limit. `pause_ns` of the wait does not count.
-  bool report_gap(Index first_available_index, std::map<ReplicaId, Disconnect> disconnects, Nanoseconds pause_ns);
+  // a limit.
+  bool report_gap(Index first_available_index, std::map<ReplicaId, Disconnect> disconnects);
   void finish_pass();
   void restart_pass(ReplicaId first_id, ReplicaId last_id);
   void switch_source(ReplicaId id, std::string_view cause);
@@ -215,8 +200,6 @@ class EntryStream {
   StreamTiming timing_;
   ClusterId cluster_id_;
   EntryStreamOptions options_;
-  Nanoseconds rare_read_interval_ns_;
-  Nanoseconds read_end_time_ns_;  // Of the last read_entries, within a heartbeat interval.
   std::set<ReplicaId> observer_ids_;
   std::map<ReplicaId, StreamSource> former_members_;
   SourceList witnesses_;        // Of a pinned stream: the replicas, whose leader knows the end of the log.
@@ -231,9 +214,7 @@ class EntryStream {
   Nanoseconds up_to_date_time_ns_ = 0;
 
   std::unique_ptr<StreamConnection> connection_;
-  std::vector<std::byte> merged_entries_;
-  std::exception_ptr deferred_error_;  // Of connection_, after the last batch.
-  Nanoseconds progress_time_ns_ = 0;   // When the source last served the stream, or of the dial.
+  Nanoseconds progress_time_ns_ = 0;  // When the source last served the stream, or of the dial.
   bool is_source_healthy_ = false;
   bool needs_new_connection_ = false;  // connection_ has the last batch, so only the next read can replace it.
   bool is_source_stale_ = false;       // It still sends entries, but has no more, and is far behind the leader.
@@ -241,7 +222,7 @@ class EntryStream {
   Nanoseconds retry_time_ns_ = 0;
   Outage outage_;
   SilentNodes silent_nodes_;
-  std::map<ReplicaId, FailureTimes> failure_times_ns_;  // Since when report_gap has awaited a node. It outlasts a seek.
+  std::map<ReplicaId, Nanoseconds> failure_times_ns_;  // Since when report_gap has awaited a node. It outlasts a seek.
   RateMeter rate_meter_;
   SourceRates source_rates_;
   double limited_bytes_per_s_ = 0;

@@ -45,24 +45,11 @@ Nanoseconds EntryStream::get_retry_delay_ns(std::size_t pass_count) const {
 void EntryStream::restart_pass(ReplicaId first_id, ReplicaId last_id) {
   pass_ = SourcePass(options_.sources, first_id, last_id);
   connection_.reset();
-  deferred_error_ = nullptr;
   probes_.clear();
   rate_meter_.discard_interval();
   is_source_healthy_ = false;
   is_source_stale_ = false;
   limited_bytes_per_s_ = 0;
-}
-
-// A part of each pause counts towards the wait for a node, so that a caller that reads rarely learns of a gap.
-void EntryStream::record_pause(Nanoseconds pause_ns) {
-  const Nanoseconds counted_ns = std::max(kSecond, 2 * timing_.heartbeat_interval_ns);
-  if (!options_.is_subscriber || is_source_healthy_ || pause_ns < counted_ns) return;
-  silent_nodes_.reduce_silence(pause_ns - counted_ns, read_end_time_ns_);
-  for (auto& [id, times] : failure_times_ns_) {
-    times.adjusted_ns = std::min(times.adjusted_ns + pause_ns - counted_ns, read_end_time_ns_);
-  }
-  outage_.retention_pause_ns += counted_ns;
-  if (outage_.start_time_ns) outage_.unavailable_pause_ns += pause_ns;
 }
 
 bool EntryStream::start_next_attempt() {
@@ -159,10 +146,7 @@ Nanoseconds EntryStream::get_last_failure_time_ns(ReplicaId id) const {
 
 bool EntryStream::awaits_silent_node(ReplicaId id) const {
   if (!options_.is_subscriber || !silent_nodes_.contains_node(id) || lacks_next_entry(id)) return false;
-  const Nanoseconds silence_ns =
-      silent_nodes_.get_silence_ns(id, clock_.get_monotonic_ns()) - outage_.retention_pause_ns;
-  const Nanoseconds failure_duration_ns = get_last_failure_time_ns(id) - silent_nodes_.get_first_failure_time_ns(id);
-  return std::clamp<Nanoseconds>(silence_ns, 0, failure_duration_ns) < options_.retention_timeout_ns;
+  return get_last_failure_time_ns(id) - silent_nodes_.get_first_timeout_ns(id) < options_.retention_timeout_ns;
 }
 
 // A node that is full or slow may still have the next entry.
@@ -174,7 +158,7 @@ bool EntryStream::has_undecided_source(const std::map<ReplicaId, Disconnect>& di
     if (disconnect.reason == DisconnectReason::kClosed) return outage_.pass_count < kMinConflictPassCount;
     return (disconnect.reason == DisconnectReason::kTooManySubscribers && !options_.skips_full_nodes) ||
            (disconnect.reason == DisconnectReason::kTimeout &&
-            silent_nodes_.get_silence_ns(id, now_ns) - outage_.retention_pause_ns < options_.retention_timeout_ns);
+            silent_nodes_.get_silence_ns(id, now_ns) < options_.retention_timeout_ns);
   });
 }
 
@@ -185,8 +169,7 @@ bool EntryStream::may_retain_next_entry(ReplicaId id) const {
 }
 
 // Only a subscriber may skip entries. Any other caller continues from a snapshot, and so waits for no stopped node.
-bool EntryStream::report_gap(Index first_available_index, std::map<ReplicaId, Disconnect> disconnects,
-                             Nanoseconds pause_ns) {
+bool EntryStream::report_gap(Index first_available_index, std::map<ReplicaId, Disconnect> disconnects) {
   std::erase_if(disconnects, [&](const auto& pair) { return !may_retain_next_entry(pair.first); });
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   std::vector<ReplicaId> ids;
@@ -199,10 +182,7 @@ bool EntryStream::report_gap(Index first_available_index, std::map<ReplicaId, Di
     }
     ids.push_back(id);
     const Nanoseconds time_ns = now_ns - silent_nodes_.get_silence_ns(id, now_ns);
-    const Nanoseconds first_ns = silent_nodes_.contains_node(id) ? silent_nodes_.get_first_failure_time_ns(id) : now_ns;
-    const FailureTimes times = failure_times_ns_.try_emplace(id, FailureTimes{first_ns, time_ns}).first->second;
-    const Nanoseconds wait_ns =
-        std::min(now_ns - pause_ns - times.adjusted_ns, get_last_failure_time_ns(id) - times.first_ns);
+    const Nanoseconds wait_ns = get_last_failure_time_ns(id) - failure_times_ns_.try_emplace(id, time_ns).first->second;
     shortest_wait_ns = std::clamp<Nanoseconds>(wait_ns, 0, shortest_wait_ns);
   }
   if (options_.is_subscriber && !ids.empty() &&
@@ -225,8 +205,6 @@ void EntryStream::finish_pass() {
     is_decided = false;
     if (!outage_.attempt_times_ns.contains(id)) awaits_first_answer = true;
   }
-  const Nanoseconds retention_pause_ns = std::exchange(outage_.retention_pause_ns, 0);
-  const Nanoseconds unavailable_pause_ns = std::exchange(outage_.unavailable_pause_ns, 0);
   // A log that wraps after a conflict does not turn the conflict into a gap.
   const bool has_conflict =
       verifies_position() && (outage_.conflict_count >= (first_available_index ? 1 : kMinConflictPassCount) ||
@@ -238,14 +216,14 @@ void EntryStream::finish_pass() {
         *first_available_index == compute_restored_first_index(get_next_index(), cluster_id_)) {
       return seek_after_entry({*first_available_index - 1, previous_.term, previous_.checksum});
     }
-    if (report_gap(*first_available_index, disconnects, retention_pause_ns)) return;
+    if (report_gap(*first_available_index, disconnects)) return;
   }
-  // The caller's pauses extend the wait for a silent node, and the longer timeout must not preempt the report of a gap.
+  // The longer timeout must not preempt the report of a gap.
   if (first_available_index && awaits_first_answer && options_.retention_timeout_ns < options_.unavailable_timeout_ns) {
     return;
   }
-  const bool has_timed_out = outage_.start_time_ns &&
-                             now_ns - unavailable_pause_ns - *outage_.start_time_ns >= options_.unavailable_timeout_ns;
+  const bool has_timed_out =
+      outage_.start_time_ns && now_ns - *outage_.start_time_ns >= options_.unavailable_timeout_ns;
   if (has_timed_out || count_reason(disconnects, DisconnectReason::kRejected) == options_.sources.size()) {
     outage_.start_time_ns.reset();
     throw_unavailable(disconnects);

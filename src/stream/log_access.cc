@@ -1,6 +1,7 @@
 #include "stream/log_access.h"
 
 #include "config/config_file.h"
+#include "stream/chained_stream.h"
 #include "stream/time_search.h"
 
 namespace flatlog {
@@ -25,17 +26,19 @@ EntryStream LogAccess::open_live_stream(EntryStreamOptions options) {
   return log_->open_stream(std::move(options), node_id_);
 }
 
-ChainedStream LogAccess::open_stream(const ReadPosition& position, Index last_index,
-                                     std::function<void(const Disconnect&)> on_disconnect) {
+std::unique_ptr<BackgroundStream> LogAccess::open_stream(const ReadPosition& position, Index last_index,
+                                                         std::function<void(const Disconnect&)> on_disconnect) {
   if (archive_) get_archive()->check_one_history(last_index);
-  if (!log_) return {*archive_, position, last_index};
-  return {open_live_stream({.first_index = position.next_index,
-                            .previous_checksum = position.previous_checksum,
-                            .last_index = last_index,
-                            .merges_frames = merges_frames_,
-                            .is_subscriber = true,
-                            .on_disconnect = std::move(on_disconnect)}),
-          archive_ ? &*archive_ : nullptr};
+  const auto open_source = [&](const BackgroundStream::DisconnectHandler& handler) {
+    if (!log_) return std::make_unique<ChainedStream>(*archive_, position, last_index);
+    return std::make_unique<ChainedStream>(open_live_stream({.first_index = position.next_index,
+                                                             .previous_checksum = position.previous_checksum,
+                                                             .last_index = last_index,
+                                                             .is_subscriber = true,
+                                                             .on_disconnect = handler}),
+                                           archive_ ? &*archive_ : nullptr);
+  };
+  return std::make_unique<BackgroundStream>(open_source, std::move(on_disconnect));
 }
 
 ReadPosition LogAccess::find_start_position(const StartPoint& start, const ReadPosition& position) {

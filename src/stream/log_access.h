@@ -1,6 +1,7 @@
 #pragma once
 
-#include "stream/chained_stream.h"
+#include "archive/archive_stream.h"
+#include "stream/background_stream.h"
 #include "stream/remote_log.h"
 
 namespace flatlog {
@@ -15,11 +16,9 @@ class LogAccess {
   // Returns where a reader starts: `position` if it is a saved one or `start` needs no search. A search blocks, and
   // throws ClusterUnavailable and IndexNotRetained.
   ReadPosition find_start_position(const StartPoint& start, const ReadPosition& position);
-  // For the streams that are opened later. See EntryStreamOptions; the default is true.
-  void set_merges_frames(bool merges_frames) { merges_frames_ = merges_frames; }
-  // Opens a subscriber's stream.
-  ChainedStream open_stream(const ReadPosition& position, Index last_index,
-                            std::function<void(const Disconnect&)> on_disconnect);
+  // Opens a subscriber's stream. While its thread runs, it owns this object.
+  std::unique_ptr<BackgroundStream> open_stream(const ReadPosition& position, Index last_index,
+                                                std::function<void(const Disconnect&)> on_disconnect);
   // Precondition: get_remote_log() is not null.
   EntryStream open_live_stream(EntryStreamOptions options);
 
@@ -41,7 +40,6 @@ class LogAccess {
   std::optional<ArchiveStream> archive_;
   ReplicaId node_id_;
   Nanoseconds unavailable_timeout_ns_;
-  bool merges_frames_ = true;
 };
 
 }  // namespace flatlog

@@ -48,10 +48,6 @@ std::unique_ptr<StreamConnection> SilentNodes::take_ready_connection(Nanoseconds
   return nullptr;
 }
 
-void SilentNodes::reduce_silence(Nanoseconds duration_ns, Nanoseconds now_ns) {
-  for (auto& [id, node] : nodes_) node.first_timeout_ns = std::min(node.first_timeout_ns + duration_ns, now_ns);
-}
-
 void SilentNodes::remove_all_nodes() {
   nodes_.clear();
   gap_answer_ = {};

@@ -21,8 +21,6 @@ class SilentNodes {
   std::unique_ptr<StreamConnection> take_ready_connection(Nanoseconds now_ns);
   // For a stream whose next index has changed.
   void close_connections();
-  // Excludes up to `duration_ns` from each node's silence.
-  void reduce_silence(Nanoseconds duration_ns, Nanoseconds now_ns);
   void remove_node(ReplicaId id) { nodes_.erase(id); }
   void remove_all_nodes();
   // The reader itself may have been partitioned before the first not_retained answer, and during an interruption of
@@ -36,11 +34,9 @@ class SilentNodes {
   [[nodiscard]] Nanoseconds get_silence_ns(ReplicaId id, Nanoseconds now_ns) const {
     return contains_node(id) ? now_ns - nodes_.at(id).first_timeout_ns : 0;
   }
-  // Return the first and last time at which an attempt showed that node `id` was silent. reduce_silence changes
-  // neither. Precondition: contains_node(id).
-  [[nodiscard]] Nanoseconds get_first_failure_time_ns(ReplicaId id) const {
-    return nodes_.at(id).first_failure_time_ns;
-  }
+  // Return the first and last time at which an attempt showed that node `id` was silent. Precondition:
+  // contains_node(id).
+  [[nodiscard]] Nanoseconds get_first_timeout_ns(ReplicaId id) const { return nodes_.at(id).first_timeout_ns; }
   [[nodiscard]] Nanoseconds get_last_failure_time_ns(ReplicaId id) const { return nodes_.at(id).last_failure_time_ns; }
 
  private:
@@ -51,7 +47,6 @@ class SilentNodes {
     Nanoseconds first_timeout_ns = 0;
     Nanoseconds attempt_time_ns = 0;     // When `connection` was added.
     bool has_attempt_timed_out = false;  // Before attempt_time_ns.
-    Nanoseconds first_failure_time_ns = first_timeout_ns;
     Nanoseconds last_failure_time_ns = first_timeout_ns;
     std::size_t poll_count = 0;                                // Of `connection`. Polls in quick succession count once.
     std::array<Nanoseconds, kRoundTripCount> poll_times_ns{};  // Indexed by poll_count modulo the size.

@@ -14,6 +14,7 @@ namespace {
 
 struct Arguments {
   std::filesystem::path config_path;
+  std::vector<std::filesystem::path> archive_directories;
   Index first_index = 0;
   ReplicaId node_id = 0;
   std::size_t subscriber_count = 1;
@@ -21,9 +22,10 @@ struct Arguments {
 };
 
 void measure_replay(const Arguments& arguments, Index commit_index) {
-  Subscriber subscriber(
-      arguments.config_path,
-      {.first_index = arguments.first_index, .last_index = commit_index, .node_id = arguments.node_id});
+  Subscriber subscriber(arguments.config_path, {.first_index = arguments.first_index,
+                                                .last_index = commit_index,
+                                                .node_id = arguments.node_id,
+                                                .archive_directories = arguments.archive_directories});
   const Nanoseconds start_time_ns = read_monotonic_ns();
   double command_count = 0;
   double size_bytes = 0;
@@ -71,6 +73,7 @@ int run_benchmark(int argument_count, char** argument_values) {
   CLI::App app("Measures subscribers of a running cluster on this host.");
   app.add_option("--config", arguments.config_path, "cluster.toml")->required();
   app.add_option("--from", arguments.first_index, "Measure the replay rate from this index, instead of the lag");
+  app.add_option("--archive", arguments.archive_directories, "For the replay");
   app.add_option("--replica", arguments.node_id, "Read from this node only");
   app.add_option("--subscribers", arguments.subscriber_count, "For the lag")->capture_default_str();
   app.add_option("--duration-s", arguments.duration_s, "For the lag")->capture_default_str();

@@ -63,6 +63,30 @@ TEST(SubscriberTest, AuditReadReturnsTheEventsOfSeveralFrames) {
   check_frames_are_merged(cluster, [&] { return reader.read_events(kTimeoutNs).size(); });
 }
 
+TEST(SubscriberTest, OneReadWithTimeoutZeroConnectsAndFailsOver) {
+  TestCluster cluster;
+  cluster.start_cluster();
+  const auto find_source_id = [&] {
+    ReplicaId source_id = 0;
+    wait_until("a subscriber", [&] {
+      for (const ReplicaId id : {1, 2, 3}) {
+        if (fetch_http(cluster.get_node(id).metrics_port, "/metrics").find("\nflatlog_subscribers 1") !=
+            std::string::npos)
+          source_id = id;
+      }
+      return source_id != 0;
+    });
+    return source_id;
+  };
+  Subscriber subscriber(cluster.get_config_path(), {.unavailable_timeout_ns = kTimeoutNs});
+  EXPECT_TRUE(subscriber.read_commands(0).empty());
+  const ReplicaId first_id = find_source_id();
+  cluster.reboot_node(first_id);
+  EXPECT_NE(find_source_id(), first_id);
+  const Index index = cluster.deposit_amount(1, 1).at("index");
+  EXPECT_EQ(subscriber.read_commands(kTimeoutNs).back().context.index, index);
+}
+
 TEST(SubscriberTest, AllEndWithOneChecksumWhileObserversAndTheLeaderAreKilled) {
   TestCluster cluster({.overrides = {"segment_size_mib=16", "election_timeout_ms=300"},
                        .init_arguments = {"--observers", "4", "--fan-out", "1"}});

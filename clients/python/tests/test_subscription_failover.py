@@ -167,20 +167,25 @@ def test_stopped_node_is_awaited_instead_of_reporting_not_retained():
 
 
 @pytest.mark.parametrize("is_stopped", [True, False], ids=["stopped", "silent"])
-def test_time_between_reads_does_not_end_the_wait_for_a_node(is_stopped):
-    outage_end = threading.Event()
+def test_outage_that_ends_between_two_reads_is_no_gap(is_stopped):
+    outage_end, has_resumed = threading.Event(), threading.Event()
 
     def answer_observer(request):
-        return serve_entries(request) if outage_end.wait(0 if is_stopped else TIMEOUT_S) else close_connection(request)
+        if not outage_end.wait(0 if is_stopped else TIMEOUT_S):
+            return close_connection(request)
+        if struct.unpack_from("<Q", request, 8)[0] == 1:
+            return build_frame(16, ENTRIES[0]) + build_error(ErrorReason.TOO_SLOW)
+        has_resumed.set()
+        return serve_entries(request)
 
     with (serve_node(answer_observer, 2) as observer,
           serve_node(lambda request: build_error(ErrorReason.NOT_RETAINED, 5)) as replica,
           Subscription(make_config(replica, observers=(observer,), election_timeout_s=0.1), 1, 3) as subscription):
         while not subscription.last_error.startswith(f"node {replica.id} "):
             assert subscription.read_commands(timeout_s=0) == []
-        time.sleep(5.1)
-        assert subscription.read_commands(timeout_s=0.3) == []
+        time.sleep(6)  # Longer than the wait for the observer.
         outage_end.set()
+        assert has_resumed.wait(TIMEOUT_S)
         assert [command.log_index for command in subscription] == [2, 3]
 
 

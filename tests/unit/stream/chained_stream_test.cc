@@ -41,7 +41,7 @@ struct ChainedStreamTest : ::testing::Test, StreamCluster {
     EntryStream live = open_stream(
         {2, 3, 1},
         {.first_index = position.next_index, .previous_checksum = position.previous_checksum, .is_subscriber = true});
-    return {{std::move(live), &open_archive()}, config, nullptr, start};
+    return {std::make_unique<ChainedStream>(std::move(live), &open_archive()), config, nullptr, start};
   }
 
   // Expects the committed commands from `first_index` on, until the reader has passed `last_index`.
@@ -161,7 +161,7 @@ TEST_F(ChainedStreamTest, DamagedArchiveFailsOnlyWhereNoNodeHasTheEntry) {
 
 TEST_F(ChainedStreamTest, ArchiveAloneFinishesAtItsEnd) {
   archive_entries(1, 1500);
-  CommandReader reader({open_archive(), {}, kMaxIndex}, config, nullptr);
+  CommandReader reader(std::make_unique<ChainedStream>(open_archive(), ReadPosition(), kMaxIndex), config, nullptr);
   expect_commands(reader, 1, 1500);
   EXPECT_TRUE(reader.read_commands(kSecond).empty());
   EXPECT_TRUE(reader.is_finished());

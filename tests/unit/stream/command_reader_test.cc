@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "stream/chained_stream.h"
 #include "stream_cluster.h"
 
 namespace flatlog {
@@ -47,6 +48,10 @@ struct CommandReaderTest : ::testing::Test, StreamCluster {
     }
   }
 
+  std::unique_ptr<LogStream> open_log(const std::vector<ReplicaId>& node_ids, EntryStreamOptions options = {}) {
+    return std::make_unique<ChainedStream>(open_stream(node_ids, std::move(options)));
+  }
+
   StateMachineType type{.name = "counter",
                         .create = [](const auto&, auto&) { return std::make_unique<ByteCounter>(); }};
   std::unique_ptr<LocalState> origin;
@@ -55,7 +60,7 @@ struct CommandReaderTest : ::testing::Test, StreamCluster {
 };
 
 TEST_F(CommandReaderTest, WaitsPastEntriesThatAreNotCommands) {
-  CommandReader reader(open_stream({2}), config, nullptr);
+  CommandReader reader(open_log({2}), config, nullptr);
   scheduler.schedule_after(50 * kMillisecond, [&] { commit_commands(1); });
   const std::span<const CommittedCommand> commands = reader.read_commands(kSecond);
   ASSERT_EQ(commands.size(), 1);
@@ -73,7 +78,7 @@ TEST_F(CommandReaderTest, StateMachineContinuesFromSnapshot) {
   for (const auto& [id, node] : nodes) node->storage.compact_log(ids.back(), snapshot.content);
   commit_commands(500);
 
-  CommandReader reader(open_stream({1, 2, 3}, {.last_index = ids.back().index}), config, &type);
+  CommandReader reader(open_log({1, 2, 3}, {.last_index = ids.back().index}), config, &type);
   EXPECT_THROW(reader.read_commands(kSecond), IndexNotRetained);
   const auto* state_machine = &reader.get_state_machine();
   EXPECT_EQ(reader.load_snapshot(), 1002);
@@ -114,7 +119,7 @@ TEST_F(CommandReaderTest, SlowLoadDoesNotTimeOutTheDownload) {
   slow_type.create = [&](const auto&, auto&) {
     return std::make_unique<SlowLoader>(clock, 2 * config.subscriber_timeout_ns);
   };
-  CommandReader reader(open_stream({2}), config, &slow_type);
+  CommandReader reader(open_log({2}), config, &slow_type);
   EXPECT_EQ(reader.load_snapshot(), ids.back().index);
   EXPECT_EQ(reader.get_state_machine().get_occupancy()[0], 1000);
 }
@@ -124,14 +129,14 @@ TEST_F(CommandReaderTest, StateMachineIsUnusableAfterFailedLoad) {
   origin->state.save_snapshot(snapshot);
   nodes[2]->storage.compact_log(ids.back(), snapshot.content);
   nodes[2]->storage.snapshot.back() ^= std::byte{1};
-  CommandReader reader(open_stream({2}), config, &type);
+  CommandReader reader(open_log({2}), config, &type);
   EXPECT_THROW(reader.load_snapshot(), ClusterUnavailable);
   EXPECT_THAT([&] { reader.read_commands(0); }, ThrowsMessage<Error>(HasSubstr("incomplete")));
 }
 
 TEST_F(CommandReaderTest, StateMachineCannotSkipEntries) {
-  EXPECT_THROW(CommandReader(open_stream({2}, {.first_index = 2}), config, &type), Error);
-  CommandReader reader(open_stream({2}), config, &type);
+  EXPECT_THROW(CommandReader(open_log({2}, {.first_index = 2}), config, &type), Error);
+  CommandReader reader(open_log({2}), config, &type);
   EXPECT_THROW(reader.seek_to_index(2), Error);
 }
 
@@ -139,7 +144,7 @@ TEST_F(CommandReaderTest, FailedReadDoesNotAdvanceTheNextIndex) {
   commit_commands(1);
   const ClusterSettings unknown_settings{.state_machine_id = 1};
   commit_entry({.timestamp_ns = kSecond, .type = EntryType::kSettings}, view_bytes(unknown_settings));
-  CommandReader reader(open_stream({2}, {.last_index = ids.back().index}), config, &type);
+  CommandReader reader(open_log({2}, {.last_index = ids.back().index}), config, &type);
   EXPECT_THROW(reader.read_commands(kSecond), Error);
   EXPECT_EQ(reader.get_next_index(), 1);
   EXPECT_FALSE(reader.is_finished());
@@ -148,7 +153,7 @@ TEST_F(CommandReaderTest, FailedReadDoesNotAdvanceTheNextIndex) {
 // A caller may keep the reference, so a larger instance must not replace it.
 TEST_F(CommandReaderTest, RaisedCapacityFailsTheReadAndKeepsTheStateMachine) {
   commit_commands(10);
-  CommandReader reader(open_stream({2}), config, &type);
+  CommandReader reader(open_log({2}), config, &type);
   const StateMachine& state_machine = reader.get_state_machine();
   while (reader.get_next_index() < ids.size()) reader.read_commands(kSecond);
   ClusterSettings settings = origin->state.get_local_settings();
@@ -159,7 +164,7 @@ TEST_F(CommandReaderTest, RaisedCapacityFailsTheReadAndKeepsTheStateMachine) {
   EXPECT_EQ(state_machine.get_occupancy()[0], 1000);
 
   config.max_sessions = settings.max_sessions;
-  CommandReader larger_reader(open_stream({2}, {.last_index = ids.back().index}), config, &type);
+  CommandReader larger_reader(open_log({2}, {.last_index = ids.back().index}), config, &type);
   while (!larger_reader.is_finished()) larger_reader.read_commands(kSecond);
   EXPECT_EQ(larger_reader.get_state_machine().get_occupancy()[0], 1000);
 }

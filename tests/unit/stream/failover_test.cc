@@ -497,21 +497,10 @@ TEST_F(FailoverTest, FramesThatWaitedAtTheSourceDoNotMakeAnObserverCurrent) {
   EXPECT_GT(stream.get_up_to_date_time_ns(), pause_time_ns + (2 * kSecond));
 }
 
-TEST_F(FailoverTest, SubscriberThatReadsRarelyWithTimeoutZeroGetsEntries) {
-  commit_entries(3);
-  for (const std::vector<ReplicaId>& node_ids : {std::vector<ReplicaId>{1, 2, 3}, std::vector<ReplicaId>{2}}) {
-    EntryStream stream = open_stream(node_ids, {.is_subscriber = true});
-    stream.read_entries(0);
-    scheduler.sleep_for(config.subscriber_timeout_ns + (2 * kSecond));
-    EXPECT_FALSE(stream.read_entries(0).entries.empty());
-  }
-}
-
-TEST_F(FailoverTest, FailureAfterMergedFramesIsReportedByTheNextRead) {
-  network.get_conditions().short_transfer_probability = 0;
+TEST_F(FailoverTest, CorruptFrameMovesTheStreamWithoutAGapOrDuplicate) {
   commit_entries(1000);
   nodes[2]->storage.log.at(50).front() ^= std::byte{1};
-  EntryStream stream = open_stream({2, 3}, {.max_batch_bytes = kMaxEntryBytes, .merges_frames = true});
+  EntryStream stream = open_stream({2, 3}, {.max_batch_bytes = kMaxEntryBytes});
   Index next_index = 1;
   while (next_index < ids.size()) {
     Bytes entries = stream.read_entries(kSecond).entries;
@@ -519,19 +508,16 @@ TEST_F(FailoverTest, FailureAfterMergedFramesIsReportedByTheNextRead) {
     EXPECT_EQ(stream.get_source_id(), reasons.empty() ? 2 : 3);
     while (const std::optional<Entry> entry = take_entry(entries)) ASSERT_EQ(entry->header.index, next_index++);
     ASSERT_EQ(stream.get_next_index(), next_index);
-    scheduler.sleep_for(10 * kMillisecond);
   }
   EXPECT_THAT(reasons, testing::ElementsAre(DisconnectReason::kCorrupt));
 }
 
 // Only replica 3 retains the first entry.
-class PeriodicReaderTest : public FailoverTest {
+class RetainingNodeTest : public FailoverTest {
  protected:
-  static constexpr int kMaxReadCount = 8;
-
-  PeriodicReaderTest() {
+  RetainingNodeTest() {
     commit_entries(1000);
-    recycle_entries(2, 500);
+    for (const ReplicaId id : {1, 2}) recycle_entries(id, 500);
   }
 
   // Each dial of replica `id` fails after `dial_duration_ns`.
@@ -540,83 +526,48 @@ class PeriodicReaderTest : public FailoverTest {
     network.block_link(id, kClientHostId);
   }
 
-  // Returns whether one of kMaxReadCount reads with timeout 0 has returned entries.
-  bool read_periodically(EntryStream& stream, Nanoseconds interval_ns) {
-    for (int count = 0; count < kMaxReadCount; ++count) {
-      scheduler.sleep_for(interval_ns);
-      if (!stream.read_entries(0).entries.empty()) return true;
-    }
-    return false;
-  }
+  EntryStream open_subscriber() { return open_stream({3, 2, 1}, {.is_subscriber = true}); }
 };
 
-TEST_F(PeriodicReaderTest, ShortOutageOfTheRetainingNodeIsNoGap) {
+TEST_F(RetainingNodeTest, ShortOutageIsNoGap) {
   for (const Nanoseconds dial_duration_ns : {10 * kMillisecond, 5 * kSecond}) {
     for (const Nanoseconds outage_ms : {30, 65, 100, 125, 400, 700, 4500}) {
       SCOPED_TRACE(fmt::format("dial_duration_ns={} outage_ms={}", dial_duration_ns, outage_ms));
       block_replica(3, dial_duration_ns);
-      EntryStream stream = open_stream({3, 2}, {.is_subscriber = true});
+      EntryStream stream = open_subscriber();
       EXPECT_THAT(stream.read_entries(outage_ms * kMillisecond).entries, IsEmpty());
       network.unblock_all_links();
-      EXPECT_TRUE(read_periodically(stream, 12 * kSecond));
+      EXPECT_FALSE(stream.read_entries(10 * kSecond).entries.empty());
     }
   }
 }
 
-TEST_F(PeriodicReaderTest, GapIsReportedWhileTheRetainingNodeStaysDown) {
+TEST_F(RetainingNodeTest, PauseOfTheProcessAfterAShortOutageIsNoGap) {
   for (const Nanoseconds dial_duration_ns : {10 * kMillisecond, 5 * kSecond}) {
-    for (const Nanoseconds interval_ns : {kSecond, 3 * kSecond, 12 * kSecond}) {
-      SCOPED_TRACE(fmt::format("dial_duration_ns={} interval_ns={}", dial_duration_ns, interval_ns));
+    for (const Nanoseconds outage_ms : {30, 65, 100, 125, 400, 700, 4500}) {
+      SCOPED_TRACE(fmt::format("dial_duration_ns={} outage_ms={}", dial_duration_ns, outage_ms));
       block_replica(3, dial_duration_ns);
-      EntryStream stream = open_stream({3, 2}, {.is_subscriber = true});
-      EXPECT_THROW(read_periodically(stream, interval_ns), IndexNotRetained);
-    }
-  }
-}
-
-TEST_F(PeriodicReaderTest, ShortOutageIsNoGapWithIntervalsBelowOneSecond) {
-  recycle_entries(1, 500);
-  for (const Nanoseconds dial_duration_ns : {10 * kMillisecond, 5 * kSecond}) {
-    for (Nanoseconds interval_ms = 400; interval_ms < 1000; interval_ms += 50) {
-      SCOPED_TRACE(fmt::format("dial_duration_ns={} interval_ms={}", dial_duration_ns, interval_ms));
-      const auto poll_entries = [&](EntryStream& stream, Nanoseconds duration_ms) {
-        for (; duration_ms >= interval_ms; duration_ms -= interval_ms) {
-          if (!stream.read_entries(0).entries.empty()) return true;
-          scheduler.sleep_for(interval_ms * kMillisecond);
-        }
-        return false;
-      };
-      block_replica(3, dial_duration_ns);
-      EntryStream stream = open_stream({3, 2, 1}, {.is_subscriber = true});
-      EXPECT_THROW(poll_entries(stream, 30'000), IndexNotRetained);
-
-      EntryStream later_stream = open_stream({3, 2, 1}, {.is_subscriber = true});
-      EXPECT_FALSE(poll_entries(later_stream, 4000));
+      EntryStream stream = open_stream({3, 2, 1}, {.unavailable_timeout_ns = kNoDeadline, .is_subscriber = true});
+      EXPECT_THAT(stream.read_entries(outage_ms * kMillisecond).entries, IsEmpty());
       network.unblock_all_links();
-      EXPECT_TRUE(poll_entries(later_stream, 30'000));
+      scheduler.sleep_for(12 * kSecond);
+      EXPECT_FALSE(stream.read_entries(10 * kSecond).entries.empty());
     }
   }
 }
 
-TEST_F(PeriodicReaderTest, PausesCountTowardsTheUnavailableTimeoutWhileAReplicaIsAwaitedWithoutALimit) {
+TEST_F(RetainingNodeTest, GapIsReportedWhileItStaysDown) {
+  for (const Nanoseconds dial_duration_ns : {10 * kMillisecond, 5 * kSecond}) {
+    block_replica(3, dial_duration_ns);
+    EXPECT_THROW(open_subscriber().read_entries(7 * kSecond), IndexNotRetained) << dial_duration_ns;
+  }
+}
+
+TEST_F(RetainingNodeTest, ClusterIsUnavailableWhileItIsAwaitedWithoutALimit) {
   block_replica(3, 10 * kMillisecond);
   for (const auto& [id, node] : nodes) node->set_leader(0);
-  EntryStream stream = open_stream({3, 2}, {.is_subscriber = true});
-  EXPECT_THROW(read_periodically(stream, 8 * kSecond), ClusterUnavailable);
-}
-
-TEST_F(PeriodicReaderTest, OnlyANewPassShowsThatTheClusterIsUnavailable) {
-  for (const ReplicaId id : {2, 3}) block_replica(id, 10 * kMillisecond);
-  EntryStream stream = open_stream({3, 2}, {.is_subscriber = true});
-  stream.read_entries(15 * kMillisecond);
-  scheduler.sleep_for(12 * kSecond);
-  EXPECT_THROW(stream.read_entries(0), ClusterUnavailable);
-
-  EntryStream later_stream = open_stream({3, 2}, {.is_subscriber = true});
-  later_stream.read_entries(15 * kMillisecond);
   scheduler.sleep_for(kSecond);
-  network.unblock_all_links();
-  EXPECT_TRUE(read_periodically(later_stream, 12 * kSecond));
+  EXPECT_THROW(open_subscriber().read_entries(12 * kSecond), ClusterUnavailable);
 }
 
 TEST_F(FailoverTest, RemovedReplicaServesWhatTheMembersLack) {
