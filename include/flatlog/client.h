@@ -29,6 +29,9 @@ struct EventLoopOptions {
   Nanoseconds standby_dial_interval_ns = 2'000'000;  // Per replica.
   // A connection that owes a reply and is silent for this long is replaced.
   Nanoseconds retransmission_timeout_ns = 1'000'000'000;
+  // A session reads and writes its connection in batches of this size, or of 16 bytes per window slot if that is
+  // more, up to 64 KiB. Raise it in a loop with few, busy sessions.
+  std::size_t min_batch_bytes = 1024;
 };
 
 struct SessionOptions {

@@ -38,7 +38,8 @@ EventLoopOptions make_loop_options(const flatlog_client_options& options) {
   const std::size_t max_requests = 2 * std::size_t{std::min(get_window_size(options), kMaxWindowSize)};
   return {.max_requests = max_requests,
           .payload_pool_bytes = std::max(max_requests * kPoolBytesPerRequest, kMebibyte),
-          .uses_standby_connections = (options.flags & FLATLOG_CLIENT_NO_STANDBY) == 0};
+          .uses_standby_connections = (options.flags & FLATLOG_CLIENT_NO_STANDBY) == 0,
+          .min_batch_bytes = 64 * kKibibyte};
 }
 
 flatlog_completion convert_completion(const Completion& source) {

@@ -8,13 +8,16 @@ namespace flatlog {
 namespace {
 
 // Sessions with large windows get buffers for large batches, and 20,000 small ones stay small.
-std::size_t get_batch_bytes(std::size_t window_size) { return std::clamp(window_size * 16, kKibibyte, 64 * kKibibyte); }
+std::size_t get_batch_bytes(const EventLoopOptions& options, std::size_t window_size) {
+  return std::clamp(std::max(window_size * 16, options.min_batch_bytes), kKibibyte, 64 * kKibibyte);
+}
 
 }  // namespace
 
 SessionTransport::SessionTransport(LoopContext& context, std::uint32_t session_index, std::size_t window_size)
     : context_(context),
-      connection_(get_batch_bytes(window_size), kMaxRequestBytes + get_batch_bytes(window_size)),
+      connection_(get_batch_bytes(context.options, window_size),
+                  kMaxRequestBytes + get_batch_bytes(context.options, window_size)),
       links_(context.tracker.get_watches().size()) {
   for (std::uint32_t index = 0; index < links_.size(); ++index) {
     links_[index].token = std::bit_cast<std::uint64_t>(PollerToken{index, session_index + 1});
