@@ -10,8 +10,12 @@ import (
 	"errors"
 	"math"
 	"runtime"
+	"sync"
 	"time"
 )
+
+// Finishing a call takes about 1 us, so another goroutine finishes a batch of this size while the dispatcher polls.
+const minParallelBatchSize = 32
 
 // Client is one session with a cluster. It follows the leader, and applies each command at most once. It is safe for
 // concurrent use.
@@ -128,18 +132,32 @@ func limitTimeout(ctx context.Context, timeout time.Duration) (time.Duration, er
 func (c *Client) dispatchCompletions() {
 	defer close(c.closed)
 	defer c.loop.Close()
+	var finishers sync.WaitGroup
+	defer finishers.Wait()
 	for {
 		completions, err := c.loop.Poll(math.MaxInt64)
 		if err != nil {
 			return
 		}
-		for _, completion := range completions {
-			call := c.calls.remove(completion.Token)
-			call.completion, call.err = completion, c.convertStatus(completion.Status, completion.Reason)
-			close(call.done)
+		if len(completions) < minParallelBatchSize {
+			c.finishCalls(completions)
+		} else {
+			finishers.Add(1)
+			go func(completions []Completion) {
+				defer finishers.Done()
+				c.finishCalls(completions)
+			}(append([]Completion(nil), completions...))
 		}
 		// The last goroutine that was woken is queued on this thread, which is about to block in C.
 		runtime.Gosched()
+	}
+}
+
+func (c *Client) finishCalls(completions []Completion) {
+	for _, completion := range completions {
+		call := c.calls.remove(completion.Token)
+		call.completion, call.err = completion, c.convertStatus(completion.Status, completion.Reason)
+		close(call.done)
 	}
 }
 
