@@ -21,6 +21,11 @@ The alternatives below were compared on paper.
 - A restarted node knows an entry to be committed only from a later one. So `revoke` appends its record twice; with one, a node that restarted without a leader would accept the certificate.
 - `switch-site` first failed at once if a new replica did not answer. On a loaded host that refused replicas that had been started 1.5 s before, so it now waits, and says for which.
 
+**`status`, `backup` and `recover`.** The warnings of `status` were computed from its own JSON, so the advice on which voter may be restarted
+compared strings, and only process-level tests reached it. They now come from the same `ClusterView` as the operations' checks, and the command line only prints them.
+The steps of `recover` are in `StoppedCluster`, with a given network and clock. `DisasterScenario` runs them and `backup` in the simulator. Only the backup's files are real, and
+the new cluster is not started there, because `restore` creates real directories.
+
 **Not covered.** Clients do not learn revocations. A member of 0.3.0 that the leader has not heard skips the record; refusing until every member
 has reported would block a revocation during any host failure.
 

@@ -36,7 +36,7 @@ endforeach()
 target_compile_options(flatlog_mutations PRIVATE -include ${mutation_directory}/mutation.h)
 set_target_properties(flatlog_mutations PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 flatlog_set_compile_options(flatlog_mutations)
-target_link_libraries(flatlog_mutations PUBLIC flatlog_node flatlog_client)
+target_link_libraries(flatlog_mutations PUBLIC flatlog_node flatlog_client flatlog_backup)
 
 add_executable(flatlog_mutation_simulator main.cc)
 flatlog_set_compile_options(flatlog_mutation_simulator)
@@ -155,6 +155,8 @@ flatlog_add_scenario_mutation_test(omit_drift_discount OldAnchorDoesNotUndoTheDr
 flatlog_add_scenario_mutation_test(commit_before_lag_is_saved LeaderCommitsOnlyWithItsSavedLag "FAILED")
 flatlog_add_scenario_mutation_test(limit_outage_from_last_entry UncommittedStepCountsTowardTheLimitOfItsOutage "FAILED")
 flatlog_add_scenario_mutation_test(keep_delay_of_notice DelayedNoticeDoesNotMoveLogTime "FAILED")
+flatlog_add_scenario_mutation_test(back_up_only_committed RecoveryHasEveryCommandThatASurvivorStoredAndSealsTheOldCluster
+                                   "missing command")
 flatlog_add_scenario_mutation_test(commit_earlier_term EntryOfAnEarlierTermIsNotCommittedByCounting ${lost_commit})
 flatlog_add_scenario_mutation_test(count_unrecorded_incarnation RoundDoesNotCountALaterIncarnation "get_commit_index")
 flatlog_add_scenario_mutation_test(count_unrecorded_incarnation

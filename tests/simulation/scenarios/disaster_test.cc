@@ -74,7 +74,7 @@ class DisasterScenario : public Scenario {
     ASSERT_GT(command_count, 1);
     for (const AppliedCommand& command : std::span(get_history().get_applied_commands()).first(command_count)) {
       if (command.index <= backup.snapshot_index) continue;
-      ASSERT_EQ(payloads[command.index], get_history().get_payload(command.id)) << "index=" << command.index;
+      ASSERT_EQ(payloads[command.index], get_history().get_payload(command.id)) << "missing command at index=" << command.index;
     }
     fs::remove_all(get_backup_directory());
   }
@@ -89,6 +89,7 @@ class DisasterScenario : public Scenario {
 };
 
 TEST_F(DisasterScenario, BackupDuringALeaderFailureHasEveryEarlierCommand) {
+  std::size_t crash_count = 0;
   for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     SCOPED_TRACE(seed);
     start_cluster({.seed = seed});
@@ -98,11 +99,13 @@ TEST_F(DisasterScenario, BackupDuringALeaderFailureHasEveryEarlierCommand) {
       const Fiber fault(scheduler, [&] {
         advance_time(draw_uniform<Nanoseconds>(scheduler.get_random(), 1, 20 * kMillisecond));
         crash_nodes({1});
+        ++crash_count;
       });
       RemoteLog log = open_log();
       expect_commands_in_backup(create_backup(log, get_backup_directory(), {.lost_replica_ids = {1}}), command_count);
     });
   }
+  EXPECT_GT(crash_count, 0) << "every backup ended before its fault";
 }
 
 TEST_F(DisasterScenario, RecoveryHasEveryCommandThatASurvivorStoredAndSealsTheOldCluster) {
