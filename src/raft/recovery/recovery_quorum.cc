@@ -143,7 +143,9 @@ RecoveryQuorum::SetClass RecoveryQuorum::classify_recovery_set(VoterSet set, std
 }
 
 bool RecoveryQuorum::is_set_complete(VoterSet set, VoterSet responders) const {
-  return (set & ~responders).none() && !knows_later_log(set) && is_sufficient_now(set);
+  if ((set & ~responders).any() || knows_later_log(set) || !is_sufficient_now(set)) return false;
+  CHECK_GE(set.count(), context_.peers.get_quorum_size());  // No permission makes a minority sufficient.
+  return true;
 }
 
 bool RecoveryQuorum::is_blocked_by_stalled_disk() const {

@@ -11,6 +11,7 @@ void RejoinRounds::start_round() {
   // The ids are recorded first, so the no-op is younger than each of those incarnations.
   recovery_.start_round();
   rejoin_index_ = context_.append_entry(EntryType::kNoOp);
+  CHECK_GT(rejoin_index_, completed_index_);
   round_start_ns_ = context_.now_ns;
   next_round_ns_ = context_.now_ns + context_.timing.rejoin_round_interval_ns;
 }
@@ -87,6 +88,7 @@ bool RejoinRounds::needs_record(const Peer& peer) const {
 
 void RejoinRounds::append_records() {
   const auto append_record = [&](const Peer& peer) {
+    CHECK(peer.is_member && peer.header.incarnation_id != 0);
     has_recorded_move_ |= context_.log.has_other_location(peer.id, peer.header.incarnation_id);
     context_.append_entry(encode_incarnation_record({peer.id, peer.header.incarnation_id}), {});
   };

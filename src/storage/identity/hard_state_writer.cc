@@ -24,6 +24,9 @@ void HardStateWriter::submit_write(WriteQueue& queue, std::uint64_t token, Index
   if (is_request_in_flight_) {
     CHECK_GE(requested_state_.term, record_.term);
     CHECK_GE(log_start_index, record_.log_start_index);
+    // A vote is final within its term.
+    CHECK(requested_state_.term > record_.term || record_.voted_for == 0 ||
+          requested_state_.voted_for == record_.voted_for);
     record_.term = requested_state_.term;
     record_.voted_for = requested_state_.voted_for;
     if (requested_state_.new_incarnation_id != 0) record_.incarnation_id = requested_state_.new_incarnation_id;

@@ -81,6 +81,7 @@ void MetadataFile::create_file(Disk& disk) {
 void MetadataFile::save_record(const MetadataRecord& record) {
   CHECK(has_file());
   CHECK_GE(record.term, record_.term);
+  CHECK_GE(record.segment_count, record_.segment_count);
   const std::uint64_t sequence = record_.sequence + 1;
   record_ = record;
   record_.sequence = sequence;
