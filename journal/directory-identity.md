@@ -57,4 +57,4 @@ without the bind. The location therefore also covers the mount point, ignoring b
 
 The replica exits instead of waiting: it holds the covered directory open, so only a restart can see the volume.
 
-**Tests.** `DirectoryRecordFileTest`, `MountTableTest`, `UnmountedVolumeTest`, `DirectoryVerdictTest.RebuildThatMayMissAVolumeWritesNothing`.
+**Tests.** `DirectoryRecordFileTest`, `MountTableTest`, `UnmountedVolumeTest`, `DirectoryCheckTest.RebuildThatMayMissAVolumeWritesNothing`.

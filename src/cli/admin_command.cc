@@ -109,7 +109,7 @@ NodeStatuses wait_for_checkpoint(AdminSession& session, const char* goal, const 
     Nanoseconds time_ns = 0;  // When commit_index was first reported.
   };
   std::map<ReplicaId, Progress> observer_progress;
-  const auto is_cut_off = [&](const ReplicaStatus& status) {
+  const auto is_partitioned = [&](const ReplicaStatus& status) {
     if (status.role != Role::kObserver) return status.leader_id == 0;
     // An observer never knows a leader.
     const Nanoseconds now_ns = read_monotonic_ns();
@@ -131,7 +131,7 @@ NodeStatuses wait_for_checkpoint(AdminSession& session, const char* goal, const 
       // An embedded state machine's snapshot also needs a later result record.
       const Index required_index =
           std::max(index, awaits_snapshots && node.status.is_saving_snapshot != 0 ? leader->status.commit_index : 0);
-      if (node.status.commit_index < required_index && is_cut_off(node.status)) {
+      if (node.status.commit_index < required_index && is_partitioned(node.status)) {
         omitted_ids.push_back(node.id);
       } else {
         active_nodes.push_back(node);

@@ -42,7 +42,7 @@ void remove_member(AdminSession& session, ReplicaId id) {
   change_membership(session, RequestType::kRemoveMember, {id}, "removed; stop it and delete its data directory");
 }
 
-void fix_membership(AdminSession& session) {
+void freeze_membership(AdminSession& session) {
   const Index index = session.send_to_leader(RequestType::kFixMembership, MemberRequest()).index;
   session.print_result({{"index", index}}, "The membership is fixed. The cluster recovers from a reboot by itself.");
 }
@@ -64,7 +64,7 @@ void add_member_subcommands(CLI::App& admin) {
   add_admin_subcommand(
       admin, "fix-membership",
       "Forbid all membership changes for good, so that one or two voters recover from a reboot by themselves",
-      fix_membership);
+      freeze_membership);
 }
 
 }  // namespace flatlog

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "storage/identity/directory.h"
-#include "storage/identity/directory_verdict.h"
+#include "storage/identity/directory_check.h"
 #include "storage/log/segment_log_reader.h"
 #include "storage/snapshot/snapshot_slots.h"
 
@@ -93,9 +93,9 @@ DirectoryReport inspect_directory(Disk& log_disk, Disk& snapshot_disk, const Ent
                          .founding_membership = identity.founding_membership,
                          .last_id = scan.last_id,
                          .commit_index = snapshot_id.index};
-  const DirectoryVerdict verdict = assess_directory(options, {log_disk, *metadata, segments, snapshots, scan},
-                                                    context.marker, context.directory_record_store);
-  if (!verdict.damage.empty()) report.problems.push_back(verdict.damage);
+  const DirectoryCheckResult result = assess_directory(options, {log_disk, *metadata, segments, snapshots, scan},
+                                                       context.marker, context.directory_record_store);
+  if (!result.damage.empty()) report.problems.push_back(result.damage);
   if (!report.problems.empty()) report.hard_state.recovery_state = RecoveryState::kDamaged;
   report_snapshots(snapshots, report);
   report_segments(segments, scan, report);

@@ -7,7 +7,7 @@
 #include "base/progress_log.h"
 #include "protocol/incarnation_table.h"
 #include "storage/identity/directory.h"
-#include "storage/identity/directory_verdict.h"
+#include "storage/identity/directory_check.h"
 #include "storage/identity/run_recorder.h"
 #include "storage/identity/side_records.h"
 #include "storage/log/salvage_reader.h"
@@ -49,14 +49,17 @@ class DirectoryStorage final : public Storage {
     snapshots_.load_headers();
     const LogScan scan = metadata.has_file() ? replay_directory(target) : LogScan{};
     const std::optional<MarkerState> marker = Marker(devices_.marker).load_state();
-    const DirectoryVerdict verdict = assess_scan(scan);
-    const std::string& damage = verdict.damage;
-    replaces_directory_ = verdict.replaces_directory;
-    state_ = verdict.is_marker_current ? marker->recovery_state : RecoveryState::kUnverified;
+    const DirectoryCheckResult result = assess_scan(scan);
+    const std::string& damage = result.damage;
+    replaces_directory_ = result.replaces_directory;
+    state_ = result.is_marker_current ? marker->recovery_state : RecoveryState::kUnverified;
     // An observer never rejoins, so it is damaged for consensus even if its directory is intact.
     if (!damage.empty() || options_.is_observer) state_ = RecoveryState::kDamaged;
+    // Only the marker of an intact directory lets a replica vote without a rejoin round.
+    CHECK(state_ != RecoveryState::kVerified || (result.is_marker_current && metadata.has_file()));
+    CHECK(!replaces_directory_ || !damage.empty());
     MetadataRecord record = make_start_record(scan);
-    if (!verdict.is_marker_current) {
+    if (!result.is_marker_current) {
       const std::uint64_t previous_id = damage.empty() && is_on_last_host() ? record.incarnation_id : 0;
       record.incarnation_id = make_incarnation_id(derive_random_id(options_, record.write_generation), previous_id);
     }
@@ -111,6 +114,7 @@ class DirectoryStorage final : public Storage {
   }
 
   [[nodiscard]] std::string find_deleted_file() override {
+    CHECK(!is_read_only());
     std::string path = writer_.get_file_monitor().check_all_files(snapshots_.get_newest_info().last_id.index);
     // The path may now have a copy that lacks what was acknowledged since it was made, and a reboot erases the marker.
     const LogPosition position = path.empty() ? 0 : log_state_.durable_tail.load().end_position;
@@ -120,7 +124,10 @@ class DirectoryStorage final : public Storage {
     return path.empty() ? snapshots_.find_deleted_file() : path;
   }
 
-  void scrub_files(const PaceCallback& pace) override { writer_.get_file_monitor().scrub_files(pace); }
+  void scrub_files(const PaceCallback& pace) override {
+    CHECK(!is_read_only());
+    writer_.get_file_monitor().scrub_files(pace);
+  }
 
   LogWriter& get_log_writer() override { return writer_; }
   SnapshotStore& get_snapshot_store() override { return snapshots_; }
@@ -154,6 +161,7 @@ class DirectoryStorage final : public Storage {
  private:
   template <typename Record>
   void save_record(const Record& record) {
+    CHECK(!is_read_only());
     check_directory_path(devices_.log_disk);
     save_side_record(devices_.log_disk, recovered_identity_, record);
   }
@@ -163,7 +171,7 @@ class DirectoryStorage final : public Storage {
     return read_side_record<Record>(devices_.log_disk, recovered_identity_);
   }
 
-  [[nodiscard]] DirectoryVerdict assess_scan(const LogScan& scan) const {
+  [[nodiscard]] DirectoryCheckResult assess_scan(const LogScan& scan) const {
     return assess_directory(options_, {devices_.log_disk, directory_->metadata, directory_->segments, snapshots_, scan},
                             Marker(devices_.marker).load_state(), devices_.directory_record_store);
   }

@@ -77,7 +77,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedCli
   if (fault_set == FaultSet::kWithRecoveryFaults) {
     for (const Fault& fault : {Fault{"membership change", &FaultInjector::change_membership},
                                Fault{"interrupted removal", &FaultInjector::interrupt_removal},
-                               Fault{"fixed membership", &FaultInjector::fix_membership},
+                               Fault{"fixed membership", &FaultInjector::freeze_membership},
                                Fault{"permission", &FaultInjector::allow_bare_majority},
                                Fault{"rollback in a bare majority", &FaultInjector::roll_back_majority_member},
                                Fault{"move during a partition", &FaultInjector::move_during_partition},

@@ -136,7 +136,7 @@ class FaultInjector {
   // membership_faults.cc
   void change_membership(SimulatedNode& node);
   void interrupt_removal(SimulatedNode& node);
-  void fix_membership(SimulatedNode& node);
+  void freeze_membership(SimulatedNode& node);
   void request_change(RequestType type, ReplicaId id);
   // Returns false, and does nothing, if that would exceed the fault bound.
   bool try_record_removal(SimulatedNode& node);

@@ -80,7 +80,7 @@ void FaultInjector::interrupt_removal(SimulatedNode& node) {
   });
 }
 
-void FaultInjector::fix_membership(SimulatedNode& /*node*/) {
+void FaultInjector::freeze_membership(SimulatedNode& /*node*/) {
   if (draw_chance(0.3)) request_change(RequestType::kFixMembership, 1);
 }
 

@@ -13,4 +13,4 @@ it would have said without the alarm.
 
 **Cost.** One more write of the record after each alarm.
 
-**Tests.** `DirectoryVerdictTest.CorruptLastHeaderThatTheRunningNodeRepairedIsNoDamage`.
+**Tests.** `DirectoryCheckTest.CorruptLastHeaderThatTheRunningNodeRepairedIsNoDamage`.

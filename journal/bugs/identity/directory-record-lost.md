@@ -25,4 +25,4 @@ resume. A third record only adds a third file to lose.
 
 **Cost.** One small file and two syncs per rebuild.
 
-**Tests.** `DirectoryVerdictTest.VolumeThatReturnsWithItsOwnRecordOrNoneIsDamaged`, `DirectoryRecordTest`, `DirectoryRecordFileTest`.
+**Tests.** `DirectoryCheckTest.VolumeThatReturnsWithItsOwnRecordOrNoneIsDamaged`, `DirectoryRecordTest`, `DirectoryRecordFileTest`.

@@ -11,4 +11,4 @@ last, and the directory is ahead of the marker. The node then starts as after a 
 
 **Cost.** None. A directory that last ran on another host is still damaged by this host's old marker.
 
-**Tests.** `DirectoryVerdictTest.MarkerFromBeforeTheLastRunIsIgnored`.
+**Tests.** `DirectoryCheckTest.MarkerFromBeforeTheLastRunIsIgnored`.

@@ -22,4 +22,4 @@ its directory, would again let old volumes resume.
 
 **Cost.** A start lists `/var/tmp`. Records with the former name and format are ignored; the directory record still applies.
 
-**Tests.** `RebuildRecordTest`, `RebuildRecordFilesTest`, `DirectoryVerdictTest.RebuildRecordThatCouldNotBeReplacedDoesNotDamageALaterRebuild`.
+**Tests.** `RebuildRecordTest`, `RebuildRecordFilesTest`, `DirectoryCheckTest.RebuildRecordThatCouldNotBeReplacedDoesNotDamageALaterRebuild`.

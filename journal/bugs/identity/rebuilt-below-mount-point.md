@@ -25,4 +25,4 @@ refusing to start without it, would miss a changed key or symbolic link.
 record on the data volume itself, or in a container's temporary layer, protects nothing: the final state then equals
 that of an ordinary reboot.
 
-**Tests.** `DirectoryVerdictTest`, `DirectoryRecordTest.VolumesThatReturnAfterARebuildOfAllReplicasAreDamaged`.
+**Tests.** `DirectoryCheckTest`, `DirectoryRecordTest.VolumesThatReturnAfterARebuildOfAllReplicasAreDamaged`.

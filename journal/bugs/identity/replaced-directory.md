@@ -22,5 +22,5 @@ reboot.
 written, is found only by the periodic check.
 
 **Tests.** `OpenFileTest`, `LinuxDiskTest.FileLosesItsPathWhenAParentDirectoryIsReplaced`,
-`DirectoryVerdictTest.CopyThatReplacedTheOpenFilesMustHaveTheirLog`,
+`DirectoryCheckTest.CopyThatReplacedTheOpenFilesMustHaveTheirLog`,
 `DeletedFileTest.RenamedDirectoryAcknowledgesNothingUntilItIsBack`.

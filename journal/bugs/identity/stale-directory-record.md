@@ -16,5 +16,5 @@ copy. If an earlier version ran last, a marker that matches the directory overri
 **Cost.** Two more syncs per start, and one small read per second. After a rebuild under 0.2.0 *and* a reboot, the
 directory looks like a volume that returned, so the operator must delete the record.
 
-**Tests.** `DirectoryVerdictTest.DirectoryCanMoveAfterStartsThatCouldNotSaveTheRecord`,
+**Tests.** `DirectoryCheckTest.DirectoryCanMoveAfterStartsThatCouldNotSaveTheRecord`,
 `MarkerOverridesTheRecordOnlyAfterARunOfAnEarlierVersion` and `RunningReplicaRestoresARemovedOrRevertedRecord`.

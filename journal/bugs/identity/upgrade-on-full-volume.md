@@ -11,4 +11,4 @@ space. An existing host record must still be replaced, since another host's woul
 
 **Cost.** None.
 
-**Test.** `DirectoryVerdictTest.DirectoryOfAnEarlierVersionStartsOnAFullVolume`.
+**Test.** `DirectoryCheckTest.DirectoryOfAnEarlierVersionStartsOnAFullVolume`.

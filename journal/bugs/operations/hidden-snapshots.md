@@ -12,4 +12,4 @@ them is therefore damaged, and writes nothing without a leader.
 
 **Cost.** After a change of `snapshot_directory`, move the two files even if they are empty.
 
-**Tests.** `DirectoryVerdictTest.MissingSnapshotVolumeIsDamageBeforeTheLogWraps`.
+**Tests.** `DirectoryCheckTest.MissingSnapshotVolumeIsDamageBeforeTheLogWraps`.

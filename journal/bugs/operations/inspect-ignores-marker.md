@@ -11,4 +11,4 @@ marker and the directory record.
 
 **Cost.** None.
 
-**Tests.** Each `DirectoryVerdictTest` compares the two, and `InspectComparesTheMarkerAndTheReplicaId` has this case.
+**Tests.** Each `DirectoryCheckTest` compares the two, and `InspectComparesTheMarkerAndTheReplicaId` has this case.

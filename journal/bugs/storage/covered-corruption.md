@@ -24,4 +24,4 @@ A restart without a later batch lost that index, so the marker now starts with i
 an observer that has rebooted, nothing has the index. A corrupt last header then means damage: it may have been that of a batch
 above the snapshot.
 
-**Tests.** `CoveredCorruptionTest`, `DirectoryVerdictTest.CorruptHeaderOfALastBatchFromBeforeTheLastStartIsDamageUnlessASnapshotCoversIt`.
+**Tests.** `CoveredCorruptionTest`, `DirectoryCheckTest.CorruptHeaderOfALastBatchFromBeforeTheLastStartIsDamageUnlessASnapshotCoversIt`.

@@ -12,4 +12,4 @@ remain an old disk, because a recycled segment can hold any bytes there.
 
 **Cost.** A corrupt header in a free segment causes a repair, if the log happens to end at a segment boundary.
 
-**Tests.** `DirectoryVerdictTest.ZeroedNewestSegmentIsNoTornTail`.
+**Tests.** `DirectoryCheckTest.ZeroedNewestSegmentIsNoTornTail`.

@@ -27,7 +27,7 @@ const SlotReplacer::Baseline& SlotReplacer::get_baseline() {
   return baseline_.emplace(std::move(baseline));
 }
 
-// The marker and the records compare log positions, so their verdict is the same for the same last batch.
+// The marker and the records compare log positions, so their result is the same for the same last batch.
 bool SlotReplacer::recovers_to(const EntryId& id, const EntryId& last_id) {
   if (!is_directory_intact()) return false;
   const LogScan scan = scan_log_(id, [](const Entry& /*entry*/) {}, {});

@@ -36,9 +36,9 @@ struct MemoryRecordStore final : DirectoryRecordStore {
   bool may_miss_volume = false;
 };
 
-class DirectoryVerdictTest : public testing::Test, public StorageHarness {
+class DirectoryCheckTest : public testing::Test, public StorageHarness {
  protected:
-  DirectoryVerdictTest() {
+  DirectoryCheckTest() {
     directory_record_store = &store_;
     start_verified();
     commit_batches(3);
@@ -62,7 +62,7 @@ class DirectoryVerdictTest : public testing::Test, public StorageHarness {
   MemoryRecordStore store_;
 };
 
-TEST_F(DirectoryVerdictTest, VolumeThatReturnsAfterARebuildIsDamaged) {
+TEST_F(DirectoryCheckTest, VolumeThatReturnsAfterARebuildIsDamaged) {
   const DiskImage volume = disk.copy_image();
   ASSERT_EQ(reboot_with_image({}), kDamaged);
   EXPECT_EQ(reboot_with_image(volume), kUnverified);
@@ -76,7 +76,7 @@ TEST_F(DirectoryVerdictTest, VolumeThatReturnsAfterARebuildIsDamaged) {
   EXPECT_EQ(reboot_with_image(rebuilt), kUnverified);
 }
 
-TEST_F(DirectoryVerdictTest, VolumeThatReturnsWithItsOwnRecordOrNoneIsDamaged) {
+TEST_F(DirectoryCheckTest, VolumeThatReturnsWithItsOwnRecordOrNoneIsDamaged) {
   const DiskImage volume = disk.copy_image();
   const std::array visible_records = {std::optional<DirectoryRecord>(), store_.saved_record};
   ASSERT_EQ(reboot_with_image({}), kDamaged);
@@ -87,7 +87,7 @@ TEST_F(DirectoryVerdictTest, VolumeThatReturnsWithItsOwnRecordOrNoneIsDamaged) {
   }
 }
 
-TEST_F(DirectoryVerdictTest, NewClusterIgnoresTheRebuildRecordOfItsPredecessor) {
+TEST_F(DirectoryCheckTest, NewClusterIgnoresTheRebuildRecordOfItsPredecessor) {
   MemoryRecordStore store;
   store.save_rebuilt_salt_hash(1);
   StorageHarness harness;
@@ -96,7 +96,7 @@ TEST_F(DirectoryVerdictTest, NewClusterIgnoresTheRebuildRecordOfItsPredecessor) 
   for (int count = 0; count < 2; ++count) EXPECT_EQ(harness.start_without_leader(), kUnverified);
 }
 
-TEST_F(DirectoryVerdictTest, RebuildRecordThatCouldNotBeReplacedDoesNotDamageALaterRebuild) {
+TEST_F(DirectoryCheckTest, RebuildRecordThatCouldNotBeReplacedDoesNotDamageALaterRebuild) {
   for (const bool is_writable : {true, false}) {
     store_.is_rebuild_record_writable = is_writable;
     ASSERT_EQ(reboot_with_image({}), kDamaged);
@@ -107,7 +107,7 @@ TEST_F(DirectoryVerdictTest, RebuildRecordThatCouldNotBeReplacedDoesNotDamageALa
   }
 }
 
-TEST_F(DirectoryVerdictTest, DirectoryOfAnEarlierVersionStartsOnAFullVolume) {
+TEST_F(DirectoryCheckTest, DirectoryOfAnEarlierVersionStartsOnAFullVolume) {
   const std::array names = {"metadata.start", "metadata.host", "metadata.ring"};
   kill_process();
   for (const char* name : names) disk.delete_file(name);
@@ -123,7 +123,7 @@ TEST_F(DirectoryVerdictTest, DirectoryOfAnEarlierVersionStartsOnAFullVolume) {
   for (const char* name : names) EXPECT_FALSE(disk.copy_image().at(name).empty()) << name;
 }
 
-TEST_F(DirectoryVerdictTest, CorruptHeaderOfALastBatchFromBeforeTheLastStartIsDamageUnlessASnapshotCoversIt) {
+TEST_F(DirectoryCheckTest, CorruptHeaderOfALastBatchFromBeforeTheLastStartIsDamageUnlessASnapshotCoversIt) {
   for (const bool is_covered : {true, false}) {
     for (const bool is_rebooted : {false, true}) {
       commit_batches(2);
@@ -140,7 +140,7 @@ TEST_F(DirectoryVerdictTest, CorruptHeaderOfALastBatchFromBeforeTheLastStartIsDa
   }
 }
 
-TEST_F(DirectoryVerdictTest, CorruptLastHeaderThatTheRunningNodeRepairedIsNoDamage) {
+TEST_F(DirectoryCheckTest, CorruptLastHeaderThatTheRunningNodeRepairedIsNoDamage) {
   const BatchLocation location = find_batch(get_last_index());
   disk.flip_bit(location.file_name, location.offset);
   disk.add_file_event({FileEvent::Type::kExternalWrite, "segment-0000"});
@@ -152,7 +152,7 @@ TEST_F(DirectoryVerdictTest, CorruptLastHeaderThatTheRunningNodeRepairedIsNoDama
   EXPECT_EQ(inspect_and_start(), kVerified);
 }
 
-TEST_F(DirectoryVerdictTest, RebuildThatCannotBeRecordedWritesNothing) {
+TEST_F(DirectoryCheckTest, RebuildThatCannotBeRecordedWritesNothing) {
   store_.is_read_only = true;
   EXPECT_EQ(inspect_and_start(), kVerified);
   ASSERT_EQ(reboot_with_image({}), kDamaged);
@@ -160,7 +160,7 @@ TEST_F(DirectoryVerdictTest, RebuildThatCannotBeRecordedWritesNothing) {
   EXPECT_TRUE(disk.list_files().empty());
 }
 
-TEST_F(DirectoryVerdictTest, CopyThatAMoveLeftInAnotherDirectoryIsDamaged) {
+TEST_F(DirectoryCheckTest, CopyThatAMoveLeftInAnotherDirectoryIsDamaged) {
   const DiskImage original = disk.copy_image();
   store_.directory_hash = 2;
   EXPECT_EQ(reboot_with_image(original), kUnverified);
@@ -168,7 +168,7 @@ TEST_F(DirectoryVerdictTest, CopyThatAMoveLeftInAnotherDirectoryIsDamaged) {
   EXPECT_EQ(reboot_with_image(original), kDamaged);
 }
 
-TEST_F(DirectoryVerdictTest, RebuildThatMayMissAVolumeWritesNothing) {
+TEST_F(DirectoryCheckTest, RebuildThatMayMissAVolumeWritesNothing) {
   const DiskImage old_copy = disk.copy_image();
   ASSERT_EQ(inspect_and_start(), kVerified);
   const DiskImage volume = disk.copy_image();
@@ -182,7 +182,7 @@ TEST_F(DirectoryVerdictTest, RebuildThatMayMissAVolumeWritesNothing) {
   EXPECT_EQ(reboot_with_image(volume), kUnverified);
 }
 
-TEST_F(DirectoryVerdictTest, DirectoryCanMoveAfterStartsThatCouldNotSaveTheRecord) {
+TEST_F(DirectoryCheckTest, DirectoryCanMoveAfterStartsThatCouldNotSaveTheRecord) {
   const DiskImage early_copy = disk.copy_image();
   ASSERT_EQ(inspect_and_start(), kVerified);
   store_.is_read_only = true;
@@ -192,7 +192,7 @@ TEST_F(DirectoryVerdictTest, DirectoryCanMoveAfterStartsThatCouldNotSaveTheRecor
   EXPECT_EQ(reboot_with_image(early_copy), kDamaged);
 }
 
-TEST_F(DirectoryVerdictTest, MarkerOverridesTheRecordOnlyAfterARunOfAnEarlierVersion) {
+TEST_F(DirectoryCheckTest, MarkerOverridesTheRecordOnlyAfterARunOfAnEarlierVersion) {
   store_.saved_record = DirectoryRecord{.salt_hash = 1};
   EXPECT_EQ(inspect_and_start(), kDamaged);
   directory_record_store = nullptr;
@@ -202,7 +202,7 @@ TEST_F(DirectoryVerdictTest, MarkerOverridesTheRecordOnlyAfterARunOfAnEarlierVer
   EXPECT_EQ(reboot_with_image(disk.copy_image()), kUnverified);
 }
 
-TEST_F(DirectoryVerdictTest, RunningReplicaRestoresARemovedOrRevertedRecord) {
+TEST_F(DirectoryCheckTest, RunningReplicaRestoresARemovedOrRevertedRecord) {
   const DiskImage volume = disk.copy_image();
   const std::array deployed_records = {std::optional<DirectoryRecord>(), store_.saved_record};
   for (const std::optional<DirectoryRecord>& record : deployed_records) {
@@ -214,7 +214,7 @@ TEST_F(DirectoryVerdictTest, RunningReplicaRestoresARemovedOrRevertedRecord) {
   }
 }
 
-TEST_F(DirectoryVerdictTest, CopyThatReplacedTheOpenFilesMustHaveTheirLog) {
+TEST_F(DirectoryCheckTest, CopyThatReplacedTheOpenFilesMustHaveTheirLog) {
   const DiskImage early_copy = disk.copy_image();
   commit_batches(1);
   const DiskImage complete_copy = disk.copy_image();
@@ -224,7 +224,7 @@ TEST_F(DirectoryVerdictTest, CopyThatReplacedTheOpenFilesMustHaveTheirLog) {
   EXPECT_EQ(reboot_with_image(complete_copy), kUnverified);
 }
 
-TEST_F(DirectoryVerdictTest, MissingSnapshotVolumeIsDamageBeforeTheLogWraps) {
+TEST_F(DirectoryCheckTest, MissingSnapshotVolumeIsDamageBeforeTheLogWraps) {
   DiskImage image = disk.copy_image();
   image.erase("snapshot-0");
   image.erase("snapshot-1");
@@ -232,7 +232,7 @@ TEST_F(DirectoryVerdictTest, MissingSnapshotVolumeIsDamageBeforeTheLogWraps) {
   EXPECT_TRUE(disk.copy_image() == image);
 }
 
-TEST_F(DirectoryVerdictTest, ZeroedNewestSegmentIsNoTornTail) {
+TEST_F(DirectoryCheckTest, ZeroedNewestSegmentIsNoTornTail) {
   commit_batches(70);
   ASSERT_EQ(find_batch(get_last_index()).file_name, "segment-0001");
   DiskImage image = disk.copy_image();
@@ -240,7 +240,7 @@ TEST_F(DirectoryVerdictTest, ZeroedNewestSegmentIsNoTornTail) {
   EXPECT_EQ(reboot_with_image(image), kDamaged);
 }
 
-TEST_F(DirectoryVerdictTest, MarkerFromBeforeTheLastRunIsIgnored) {
+TEST_F(DirectoryCheckTest, MarkerFromBeforeTheLastRunIsIgnored) {
   const SimulatedMarkerPage first_marker = std::exchange(marker, {});
   ASSERT_EQ(start_process(), kUnverified);
   commit_batches(1);
@@ -248,7 +248,7 @@ TEST_F(DirectoryVerdictTest, MarkerFromBeforeTheLastRunIsIgnored) {
   EXPECT_EQ(inspect_and_start(), kUnverified);
 }
 
-TEST_F(DirectoryVerdictTest, InspectComparesTheMarkerAndTheReplicaId) {
+TEST_F(DirectoryCheckTest, InspectComparesTheMarkerAndTheReplicaId) {
   const DiskImage old_image = disk.copy_image();
   commit_batches(1);
   kill_process();

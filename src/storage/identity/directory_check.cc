@@ -1,4 +1,4 @@
-#include "storage/identity/directory_verdict.h"
+#include "storage/identity/directory_check.h"
 
 #include <algorithm>
 
@@ -42,7 +42,7 @@ bool matches_rebuild_record(const DirectoryContents& contents, const StartRecord
          contents.metadata.get_record().incarnation_id == 0 || record.id == start.rebuild_id;
 }
 
-DirectoryVerdict make_replaced_verdict(const std::string& record_path) {
+DirectoryCheckResult make_replaced_result(const std::string& record_path) {
   return {.damage = fmt::format("it is not the directory on which this replica last ran, according to {} "
                                 "(see \"Missing volume\" in the runbook, which says when to delete that file)",
                                 record_path),
@@ -78,19 +78,20 @@ LogPosition find_covered_end(const DirectoryContents& contents, LogPosition posi
 }  // namespace
 
 // The marker knows exactly what was durable. Without one, the disk is searched for evidence.
-DirectoryVerdict assess_directory(const StorageOptions& options, const DirectoryContents& contents,
-                                  const std::optional<MarkerState>& marker, const DirectoryRecordStore* record_store) {
+DirectoryCheckResult assess_directory(const StorageOptions& options, const DirectoryContents& contents,
+                                      const std::optional<MarkerState>& marker,
+                                      const DirectoryRecordStore* record_store) {
   const MetadataFile& metadata = contents.metadata;
   if (!metadata.has_file()) return {.damage = "it has no readable metadata file", .replaces_directory = true};
   const std::optional<DirectoryRecord> record = record_store == nullptr ? std::nullopt : record_store->load_record();
   const auto start = read_side_record<StartRecord>(contents.log_disk, metadata.get_identity());
   if (record_store != nullptr && !has_marker_of_earlier_version(contents, start, marker)) {
     if (record && !matches_record(contents, start, *record, record_store->get_directory_hash())) {
-      return make_replaced_verdict(record_store->get_path());
+      return make_replaced_result(record_store->get_path());
     }
     const std::optional<RebuildRecord> rebuild = record_store->load_rebuild_record();
     if (rebuild && !matches_rebuild_record(contents, start, *rebuild)) {
-      return make_replaced_verdict(record_store->get_rebuild_path());
+      return make_replaced_result(record_store->get_rebuild_path());
     }
   }
   if (std::string damage = describe_evident_damage(options, contents); !damage.empty()) return {std::move(damage)};

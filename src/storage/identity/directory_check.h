@@ -19,14 +19,15 @@ struct DirectoryContents {
   const LogScan& scan;
 };
 
-struct DirectoryVerdict {
+struct DirectoryCheckResult {
   std::string damage;               // Empty if the directory is intact.
   bool is_marker_current = false;   // The directory is intact, and the marker is from its last run.
   bool replaces_directory = false;  // Its repair makes another directory obsolete, which may be on a missing volume.
 };
 
 // `record_store` may be null.
-DirectoryVerdict assess_directory(const StorageOptions& options, const DirectoryContents& contents,
-                                  const std::optional<MarkerState>& marker, const DirectoryRecordStore* record_store);
+DirectoryCheckResult assess_directory(const StorageOptions& options, const DirectoryContents& contents,
+                                      const std::optional<MarkerState>& marker,
+                                      const DirectoryRecordStore* record_store);
 
 }  // namespace flatlog
