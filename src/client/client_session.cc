@@ -181,9 +181,9 @@ bool ClientSession::append_queued_requests() {
       break;
     }
     while (request.attempts.unsent_count > 0) {
-      const Carrier carrier = select_carrier(request);
-      if (carrier == Carrier::kDatagrams && delay_partial_packet(request)) return true;
-      if (!append_attempt(request, carrier)) return carrier != Carrier::kConnection;
+      const TransportKind kind = select_transport(request);
+      if (kind == TransportKind::kDatagrams && delay_partial_packet(request)) return true;
+      if (!append_attempt(request, kind)) return kind != TransportKind::kConnection;
     }
   }
   return append_control_request() && append_channel_request();
@@ -208,21 +208,21 @@ bool ClientSession::delay_partial_packet(Request& first) {
   return true;
 }
 
-// The two carriers have no common order, so a session changes to the other one only when nothing is unanswered.
-ClientSession::Carrier ClientSession::select_carrier(const Request& request) const {
+// The two transports have no common order, so a session changes to the other one only when nothing is unanswered.
+ClientSession::TransportKind ClientSession::select_transport(const Request& request) const {
   if (connection_attempt_count_ == 0 && datagrams_.is_ready() && DatagramChannel::fits_in_packet(request) &&
       submit_count_ - request.submit_number < kBulkRequestCount) {
-    return datagrams_.has_room_for(request) ? Carrier::kDatagrams : Carrier::kNone;
+    return datagrams_.has_room_for(request) ? TransportKind::kDatagrams : TransportKind::kNone;
   }
-  return datagrams_.is_awaiting_replies() ? Carrier::kNone : Carrier::kConnection;
+  return datagrams_.is_awaiting_replies() ? TransportKind::kNone : TransportKind::kConnection;
 }
 
-// Returns false if the carrier has no room.
-bool ClientSession::append_attempt(Request& request, Carrier carrier) {
-  if (carrier == Carrier::kNone) return false;
+// Returns false if the transport has no room.
+bool ClientSession::append_attempt(Request& request, TransportKind kind) {
+  if (kind == TransportKind::kNone) return false;
   Completion& completion = request.completion;
   const SessionId previous_session_id = std::exchange(completion.session_id, completion.is_query ? 0 : session_id_);
-  if (carrier == Carrier::kDatagrams) {
+  if (kind == TransportKind::kDatagrams) {
     datagrams_.append_attempt(request);
   } else if (const auto payload = transport_.append_request(make_request_header(request, commands_.get_mark()))) {
     context_.pool.copy_payload(request, *payload);

@@ -44,7 +44,7 @@ class ClientSession : public ListNode, public TimerNode {
 
  private:
   enum class Lifecycle : std::uint8_t { kOpen, kClosing, kClosed };
-  enum class Carrier : std::uint8_t { kConnection, kDatagrams, kNone };
+  enum class TransportKind : std::uint8_t { kConnection, kDatagrams, kNone };
 
   [[nodiscard]] RequestWindow& get_window(bool is_query) { return is_query ? queries_ : commands_; }
   [[nodiscard]] bool is_awaiting_replies() const {
@@ -58,8 +58,8 @@ class ClientSession : public ListNode, public TimerNode {
   bool append_channel_request();
   void probe_during_registration();
   std::optional<MutableBytes> append_session_request(RequestType type, std::size_t payload_size_bytes);
-  [[nodiscard]] Carrier select_carrier(const Request& request) const;
-  bool append_attempt(Request& request, Carrier carrier);
+  [[nodiscard]] TransportKind select_transport(const Request& request) const;
+  bool append_attempt(Request& request, TransportKind kind);
   void reset_datagram_channel(Nanoseconds reopen_delay_ns);
   void abandon_all_attempts();
 

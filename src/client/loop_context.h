@@ -29,8 +29,7 @@ struct LoopContext {
       : options(loop_options),
         channel_number_limit(number_limit),
         poller(network.create_poller()),
-        tracker(config, network, *poller,
-                {.silence_timeout_ns = options.retransmission_timeout_ns, .listener = &loans}),
+        tracker(config, network, *poller, {.idle_timeout_ns = options.retransmission_timeout_ns, .listener = &loans}),
         dialer(network, *poller, tracker, options),
         datagrams(network, *poller, std::bit_cast<std::uint64_t>(PollerToken{0, PollerToken::kDatagramSockets})),
         pool(options.max_requests, options.payload_pool_bytes) {

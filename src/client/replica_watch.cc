@@ -53,7 +53,7 @@ Nanoseconds ReplicaWatch::advance_time(Nanoseconds now_ns) {
   if (dial_.is_pending()) finish_dial(now_ns);
   is_rejection_outdated_ = dial_status_ == DialStatus::kRejected && now_ns - rejection_time_ns_ > kMaxRejectionAgeNs;
   if (is_rejection_outdated_) skip_redial_delay();
-  if (connection_.is_open() && now_ns >= silence_deadline_ns_) {
+  if (connection_.is_open() && now_ns >= idle_deadline_ns_) {
     if (is_awaiting_notice_) {
       close_connection("no answer within retransmission_timeout_ns", now_ns);
     } else {
@@ -63,7 +63,7 @@ Nanoseconds ReplicaWatch::advance_time(Nanoseconds now_ns) {
   if (is_request_unsent_) is_request_unsent_ = !connection_.append_frame(RequestHeader{.frame = kRequestFrameHeader});
   if (connection_.has_output() && !connection_.write_output()) handle_remote_close(now_ns);
   if (connection_.is_open())
-    return connection_.has_output() || is_request_unsent_ ? now_ns + 100 * kMicrosecond : silence_deadline_ns_;
+    return connection_.has_output() || is_request_unsent_ ? now_ns + 100 * kMicrosecond : idle_deadline_ns_;
 
   if (id_ == 0) return dial_.get_poll_deadline(now_ns);
   if (!dial_.is_pending() && now_ns >= next_dial_time_ns_) {
@@ -100,7 +100,7 @@ bool ReplicaWatch::handle_frame(Bytes frame, Nanoseconds now_ns) {
   has_notice_ = true;
   is_notice_inherited_ = false;
   is_awaiting_notice_ = false;
-  silence_deadline_ns_ = compute_deadline(now_ns, options_.silence_timeout_ns);
+  idle_deadline_ns_ = compute_deadline(now_ns, options_.idle_timeout_ns);
   return true;
 }
 
@@ -135,7 +135,7 @@ void ReplicaWatch::finish_dial(Nanoseconds now_ns) {
 void ReplicaWatch::request_notice(Nanoseconds now_ns) {
   is_request_unsent_ = true;
   is_awaiting_notice_ = true;
-  silence_deadline_ns_ = compute_deadline(now_ns, options_.silence_timeout_ns);
+  idle_deadline_ns_ = compute_deadline(now_ns, options_.idle_timeout_ns);
 }
 
 void ReplicaWatch::close_connection(std::string_view error, Nanoseconds now_ns) {

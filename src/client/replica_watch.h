@@ -24,7 +24,7 @@ class ReplicaWatch {
 
   struct Options {
     Channel channel = Channel::kClient;
-    Nanoseconds silence_timeout_ns = 0;  // Also the interval between probes of an idle connection.
+    Nanoseconds idle_timeout_ns = 0;  // Also the interval between probes of an idle connection.
     Listener* listener = nullptr;
   };
 
@@ -82,7 +82,7 @@ class ReplicaWatch {
   bool is_connection_outdated_ = false;
   bool is_request_unsent_ = false;
   bool is_awaiting_notice_ = false;
-  Nanoseconds silence_deadline_ns_ = 0;
+  Nanoseconds idle_deadline_ns_ = 0;
   bool has_notice_ = false;
   bool is_notice_inherited_ = false;  // From the previous connection.
   LeaderNotice notice_;
