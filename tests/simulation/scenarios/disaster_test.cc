@@ -74,7 +74,8 @@ class DisasterScenario : public Scenario {
     ASSERT_GT(command_count, 1);
     for (const AppliedCommand& command : std::span(get_history().get_applied_commands()).first(command_count)) {
       if (command.index <= backup.snapshot_index) continue;
-      ASSERT_EQ(payloads[command.index], get_history().get_payload(command.id)) << "missing command at index=" << command.index;
+      ASSERT_EQ(payloads[command.index], get_history().get_payload(command.id))
+          << "missing command at index=" << command.index;
     }
     fs::remove_all(get_backup_directory());
   }
