@@ -84,6 +84,15 @@ groups:
         annotations:
           summary: The p99.99 commit latency is over 5 ms.
           description: Compare flatlog_write_latency_seconds across the replicas.
+      - alert: FlatlogCommitsStalled
+        # A planned transfer of leadership takes some milliseconds.
+        expr: >-
+          increase(flatlog_stalls_total{min_seconds="0.005",cause!="leader_change"}[5m]) > 0
+          or increase(flatlog_stalls_total{min_seconds="0.02",cause="leader_change"}[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Commits stalled for at least 5 ms, with the cause {{ $labels.cause }}.
+          description: flatlog stalls lists the time, the length and the replicas.
       - alert: FlatlogTableAlmostFull
         # max_remembered_ids is a ring, which is full in normal operation.
         expr: flatlog_table_used{table!="max_remembered_ids"} / flatlog_table_capacity > 0.8

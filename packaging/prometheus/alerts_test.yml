@@ -444,3 +444,26 @@ tests:
             exp_annotations:
               summary: An observer's log has not been current for longer than its max_source_age_ms.
               description: Check that the cluster has a leader, and the observer's log, disk and links to its sources.
+  - interval: 15s
+    input_series:
+      - {series: 'flatlog_stalls_total{job="flatlog",instance="a",cause="disk",min_seconds="0"}', values: 0+3x44}
+      - {series: 'flatlog_stalls_total{job="flatlog",instance="a",cause="disk",min_seconds="0.005"}', values: 0x8 1x35}
+      - {series: 'flatlog_stalls_total{job="flatlog",instance="a",cause="leader_change",min_seconds="0.005"}', values: 0x2 1x33 2x7}
+      - {series: 'flatlog_stalls_total{job="flatlog",instance="a",cause="leader_change",min_seconds="0.02"}', values: 0x36 1x7}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: FlatlogCommitsStalled}
+      - eval_time: 3m
+        alertname: FlatlogCommitsStalled
+        exp_alerts:
+          - exp_labels: {job: flatlog, instance: a, cause: disk, min_seconds: "0.005", severity: warning}
+            exp_annotations:
+              summary: Commits stalled for at least 5 ms, with the cause disk.
+              description: flatlog stalls lists the time, the length and the replicas.
+      - {eval_time: 8m, alertname: FlatlogCommitsStalled}
+      - eval_time: 10m
+        alertname: FlatlogCommitsStalled
+        exp_alerts:
+          - exp_labels: {job: flatlog, instance: a, cause: leader_change, min_seconds: "0.02", severity: warning}
+            exp_annotations:
+              summary: Commits stalled for at least 5 ms, with the cause leader_change.
+              description: flatlog stalls lists the time, the length and the replicas.

@@ -12,6 +12,7 @@ void add_format_command(CLI::App& app);
 void add_serve_command(CLI::App& app);
 void add_cluster_command(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_stalls_command(CLI::App& app);
 void add_ledger_command(CLI::App& app);
 void add_list_command(CLI::App& ledger_command);
 void add_submit_command(CLI::App& app);

@@ -15,6 +15,7 @@ void add_commands(CLI::App& app) {
   add_serve_command(app);
   add_cluster_command(app);
   add_status_command(app);
+  add_stalls_command(app);
   add_ledger_command(app);
   add_list_command(*app.get_subcommand("ledger"));
   add_submit_command(app);

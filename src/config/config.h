@@ -85,6 +85,7 @@ struct Config {
   // costs a few milliseconds instead of 60. It is off (0) because every longer pause then causes an election. Turn it
   // on for dedicated hosts whose pauses and network jitter stay below it. See journal/fast-handover.md.
   Nanoseconds handover_timeout_ns = 0;
+  Nanoseconds stall_threshold_ns = kMillisecond;  // 0 turns the flight recorder off.
 
   std::size_t ring_size_bytes = 256 * kMebibyte;
   std::size_t queue_size_bytes = 4 * kMebibyte;  // Each queue between two agents.

@@ -106,8 +106,9 @@ struct Replica::Parts final : StatusSource {
         SequencerParts{view, environment.published, ring, serving_state, clients.get_queues(), peer_router,
                        fetch_channel, snapshotter, serving_source.get(), result_counter, environment.process, status,
                        details, environment.devices.marker, compute_build_id(config, type, environment.executable_id),
-                       environment.is_embedded, environment.is_alone_on_host},
+                       environment.is_embedded, environment.is_alone_on_host, environment.is_spinning},
         random(), environment.arena);
+    for (const auto& agent : peer_agents) sequencer->get_stall_recorder().add_peer_agent(agent->get_pauses());
     agents.sequencer = sequencer.get();
     agents.log_writer = &storage->get_log_writer();
     agents.tasks = {{"snapshotter", &snapshotter, true},
@@ -247,6 +248,7 @@ ReplicaMetrics Replica::get_metrics() const {
           .details = get_details(),
           .commit_latency = &parts_->sequencer->get_commit_latency(),
           .storage = &parts_->storage->get_statistics(),
+          .stalls = &parts_->view.published.stalls,
           .request_counts = parts_->clients.count_requests(),
           .reply_counts = parts_->clients.count_replies(),
           .connection_count = parts_->clients.count_connections(),

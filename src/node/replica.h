@@ -61,6 +61,7 @@ struct ReplicaMetrics {
   StatusDetails details;
   const LatencyCounters* commit_latency = nullptr;
   const StorageStatistics* storage = nullptr;
+  const StallLog* stalls = nullptr;
   RequestCounts request_counts;
   ReplyCounts reply_counts{};
   std::uint64_t connection_count = 0;

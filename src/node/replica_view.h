@@ -11,6 +11,7 @@
 #include "io/network.h"
 #include "node/control/revocation_publisher.h"
 #include "node/control/seal_state.h"
+#include "node/stalls/stall_log.h"
 #include "protocol/client_messages.h"
 #include "protocol/entry_ring.h"
 #include "protocol/membership_record.h"
@@ -66,6 +67,7 @@ struct PublishedState {
   Seqlock<PeerContacts> contacts;
   // To be saved once its rank exceeds that of the saved one. Refreshed with the status.
   Seqlock<MembershipRecord> membership_record;
+  StallLog stalls;
 };
 
 // The fetcher stores these; any thread loads them.

@@ -20,6 +20,7 @@ enum class RequestType : std::uint16_t {
   kGetStatus = 7,            // Any replica answers with a ReplicaStatus.
   kGetStatusDetails = 8,     // Any replica answers with StatusDetails. Version 0.1 answers kInvalidRequest.
   kOpenDatagramChannel = 9,  // Payload: OpenChannelRequest. Any node answers with an OpenChannelResult.
+  kGetStalls = 12,           // Payload: StallsRequest. Any node answers with Stalls; version 0.3 refuses it.
 
   // Admin channel only; payloads are in admin_messages.h.
   kTransferLeadership = 32,  // Payload: MemberRequest; id 0 selects the best follower. kOk: transfer started.

@@ -35,6 +35,9 @@ enum class PeerMessageType : std::uint16_t {
   kSilenceProbe = 35,
   kSilenceResponse = 36,
   kMissingEntries = 37,  // An AppendRequest of which only the header and previous_id are set, from a follower.
+  // The flight recorder, from kDelayFeatureLevel. See stalls.h.
+  kDelayRequest = 39,
+  kDelayResponse = 40,
 };
 
 // Even types answer a request, or go to the leader.
@@ -55,6 +58,7 @@ inline constexpr std::uint8_t kHandoverFeatureLevel = 3;
 inline constexpr std::uint8_t kPackedFeatureLevel = 3;  // See packed_entries.h.
 inline constexpr std::uint8_t kRelayFeatureLevel = 3;
 inline constexpr std::uint8_t kResultNoticeFeatureLevel = 3;
+inline constexpr std::uint8_t kDelayFeatureLevel = 3;
 
 // The bits of FrameHeader::reserved. Each describes the sending process.
 inline constexpr std::uint16_t kCurrentDiskFlag = 1;   // An operator asserts that its disk is not old.

@@ -45,6 +45,9 @@ std::size_t get_min_frame_size(PeerMessageType type) {
       return 208;
     case PeerMessageType::kClockNotice:
       return 80;
+    case PeerMessageType::kDelayRequest:  // Both are for the flight recorder.
+    case PeerMessageType::kDelayResponse:
+      break;
   }
   return kMaxPeerFrameBytes + 1;
 }

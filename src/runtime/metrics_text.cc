@@ -59,6 +59,28 @@ void add_handover_metrics(MetricsWriter& writer, const HandoverStatus& handover)
                    "1 while fast handovers are suspended because they repeat.");
 }
 
+void add_stall_metrics(MetricsWriter& writer, const StallLog& log) {
+  const auto add_samples = [&](auto add_sample) {
+    for (std::size_t index = 0; index < kStallCauseNames.size(); ++index)
+      add_sample(format_label("cause", kStallCauseNames[index]), log.get_counters()[index]);
+  };
+  writer.start_family("stalls_total", "counter", "Stalls of at least min_seconds while this node led, by cause.");
+  add_samples([&](const std::string& label, const StallLog::CauseCounters& counters) {
+    for (std::size_t index = 0; index < StallLog::kMinDurationsNs.size(); ++index) {
+      const std::string bound = fmt::format("{:g}", convert_to_seconds(StallLog::kMinDurationsNs[index]));
+      writer.add_sample(label + "," + format_label("min_seconds", bound), counters.stall_counts[index].get());
+    }
+  });
+  writer.start_family("stall_seconds_total", "counter", "The sum of the lengths of the stalls, by cause.");
+  add_samples([&](const std::string& label, const StallLog::CauseCounters& counters) {
+    writer.add_sample(label, convert_to_seconds(counters.duration_ns.get()));
+  });
+  writer.start_family("stalled_commands_total", "counter", "Commands whose commits were part of a stall, by cause.");
+  add_samples([&](const std::string& label, const StallLog::CauseCounters& counters) {
+    writer.add_sample(label, counters.command_count.get());
+  });
+}
+
 void add_follower_metrics(MetricsWriter& writer, const ReplicaStatus& status) {
   const auto add_samples = [&](auto get_value) {
     for (const PeerStatus& peer : status.peers) {
@@ -259,6 +281,7 @@ std::string format_metrics(const ReplicaMetrics& metrics, const NodeConfig& node
   if (status.role == Role::kLeader) add_follower_metrics(writer, status);
   if (status.role == Role::kLeader) add_site_metrics(writer, status, metrics.details.placements);
   add_client_metrics(writer, metrics);
+  if (metrics.stalls != nullptr && status.role != Role::kObserver) add_stall_metrics(writer, *metrics.stalls);
   add_storage_metrics(writer, metrics);
   add_table_metrics(writer, list_tables(status, metrics.details, type));
   add_result_metrics(writer, metrics.details, type);

@@ -231,6 +231,14 @@ void SimulatedNode::pause_sequencer(Nanoseconds duration_ns) {
   if (thread != process_->agents.end()) thread->pause_end_ns = scheduler_.get_now_ns() + duration_ns;
 }
 
+void SimulatedNode::pause_agents(std::vector<Agent*> ReplicaAgents::* group, Nanoseconds duration_ns) {
+  if (!process_) return;
+  for (AgentThread& thread : process_->agents) {
+    if (std::ranges::count(process_->replica.get_agents().*group, thread.agent) > 0)
+      thread.pause_end_ns = scheduler_.get_now_ns() + duration_ns;
+  }
+}
+
 void SimulatedNode::pause_random_thread(Nanoseconds duration_ns) {
   if (!process_) return;
   const Nanoseconds end_ns = scheduler_.get_now_ns() + duration_ns;

@@ -69,6 +69,7 @@ class SimulatedNode {
   // Pauses one agent or task, chosen at random.
   void pause_random_thread(Nanoseconds duration_ns);
   void pause_sequencer(Nanoseconds duration_ns);
+  void pause_agents(std::vector<Agent*> ReplicaAgents::* group, Nanoseconds duration_ns);
   // Pauses the task that has `name` in ReplicaAgents::tasks. A `duration_ns` of 0 resumes it.
   void pause_task(std::string_view name, Nanoseconds duration_ns);
   // Replaces the executable from the next start on. `type` outlives this node.

@@ -56,6 +56,8 @@ void ReplyRouter::fill_header(ReplyHeader& header, const Requester& requester, s
   if (commit_time_ns_ == 0 || requester.append_delay_ns == 0) return;
   header.commit_delay_ns = get_delay_ns(requester.read_time_ns, commit_time_ns_);
   commit_latency_.record_latency(header.commit_delay_ns, requester.request_count);
+  commit_meter_.record_commit(header.index, requester.request_count, header.read_time_ns, header.append_delay_ns,
+                              header.commit_delay_ns);
 }
 
 void ReplyRouter::send_result(const Requester& requester, const WindowSlot& slot) {

@@ -11,6 +11,7 @@
 #include "node/apply/held_replies.h"
 #include "node/channels.h"
 #include "node/frontend/shared_reply_queue.h"
+#include "node/stalls/commit_meter.h"
 #include "raft/raft.h"
 #include "session/replicated_state.h"
 
@@ -67,6 +68,7 @@ class ReplyRouter {
   void abort_overdue_commands(Nanoseconds now_ns);
 
   [[nodiscard]] const LatencyCounters& get_commit_latency() const { return commit_latency_; }
+  [[nodiscard]] CommitMeter& get_commit_meter() { return commit_meter_; }
 
  private:
   struct Deferred {
@@ -112,6 +114,7 @@ class ReplyRouter {
   Nanoseconds awaited_time_ns_ = 0;
   ReplicaId awaited_voter_id_ = 0;
   Nanoseconds commit_time_ns_ = 0;  // Nonzero while committed requests are being answered.
+  CommitMeter commit_meter_;
   LatencyCounters commit_latency_;
 };
 

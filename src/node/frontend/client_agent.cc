@@ -50,6 +50,8 @@ RequestRule get_request_rule(RequestType type) {
     case RequestType::kGetStatus:
     case RequestType::kGetStatusDetails:
       return {.needs_leader = false, .payload_size_bytes = 0};
+    case RequestType::kGetStalls:
+      return {.needs_leader = false, .payload_size_bytes = sizeof(StallsRequest)};
     case RequestType::kOpenDatagramChannel:
       return {.needs_leader = false, .payload_size_bytes = sizeof(OpenChannelRequest)};
     case RequestType::kTransferLeadership:
@@ -305,12 +307,20 @@ void ClientAgent::handle_request(Slot& slot, Bytes frame) {
     answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(shared_.status.get_status()));
   } else if (type == RequestType::kGetStatusDetails) {
     answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(shared_.status.get_details()));
+  } else if (type == RequestType::kGetStalls) {
+    answer_stalls_request(slot, request, load_struct<StallsRequest>(payload));
   } else if (type == RequestType::kSetSeal) {
     const SealStatus status = replica_.tasks.seal.handle_request(load_struct<SealRequest>(payload));
     answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(status));
   } else {
     forward_request(slot, request, payload);
   }
+}
+
+void ClientAgent::answer_stalls_request(Slot& slot, const RequestHeader& request, const StallsRequest& payload) {
+  std::array<Stall, kMaxStallsPerReply> buffer;
+  const std::span<const Stall> stalls = replica_.published.stalls.copy_stalls(payload.max_number, buffer);
+  answer_request(slot, request, Status::kOk, Reason::kNone, std::as_bytes(stalls));
 }
 
 void ClientAgent::open_datagram_channel(Slot& slot, const RequestHeader& request, Bytes payload) {

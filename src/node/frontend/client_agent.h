@@ -101,6 +101,7 @@ class ClientAgent final : public Agent {
   std::size_t read_requests(Nanoseconds now_ns);
   void read_connection(Slot& slot);
   void handle_request(Slot& slot, Bytes frame);
+  void answer_stalls_request(Slot& slot, const RequestHeader& request, const StallsRequest& payload);
   void open_datagram_channel(Slot& slot, const RequestHeader& request, Bytes payload);
   void forward_request(Slot& slot, const RequestHeader& request, Bytes payload);
   void answer_request(Slot& slot, const RequestHeader& request, Status status, Reason reason, Bytes payload = {});

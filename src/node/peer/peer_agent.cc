@@ -121,6 +121,7 @@ std::size_t PeerAgent::poll(Nanoseconds now_ns) {
   }
   work_count += poller_ == nullptr ? read_due_streams() : read_ready_streams();
   inbound_.publish_records();
+  pauses_.record_poll(now_ns, work_count);
   return work_count;
 }
 

@@ -11,6 +11,7 @@
 #include "node/channels.h"
 #include "node/peer/peer_datagram_path.h"
 #include "node/replica_view.h"
+#include "node/stalls/delay_history.h"
 #include "protocol/peer_checksum.h"
 #include "protocol/process_notice.h"
 
@@ -37,6 +38,7 @@ class PeerAgent final : public Agent {
 
   // InboundRecords for the sequencer.
   [[nodiscard]] RecordQueue& get_inbound_queue() { return inbound_; }
+  [[nodiscard]] const PauseMeter& get_pauses() const { return pauses_; }
 
  private:
   // One connection, and the queue of frames to send on it.
@@ -134,6 +136,7 @@ class PeerAgent final : public Agent {
   FaultSettings faults_;
   std::uint64_t faults_version_ = 0;
   Nanoseconds now_ns_ = 0;
+  PauseMeter pauses_{replica_.config, poller_ == nullptr};
 };
 
 }  // namespace flatlog

@@ -17,7 +17,7 @@ PeerRouter::PeerRouter(const ReplicaView& replica, Arena& arena)
   }
 }
 
-std::size_t PeerRouter::receive_frames(Raft& raft, Nanoseconds now_ns) {
+std::size_t PeerRouter::receive_frames(Raft& raft, StallRecorder& stalls, Nanoseconds now_ns) {
   now_ns_ = now_ns;
   std::size_t work_count = 0;
   for (RecordQueue* queue : inbound_queues_) {
@@ -32,6 +32,8 @@ std::size_t PeerRouter::receive_frames(Raft& raft, Nanoseconds now_ns) {
         raft.handle_peer_disconnect(sender_id);
       } else if (event == InboundRecord::Event::kExit) {
         raft.handle_peer_exit(sender_id);
+      } else if (is_delay_frame(frame)) {
+        stalls.handle_frame(sender_id, frame, now_ns);
       } else if (raft.handle_frame(sender_id, frame, certificate) == InputStatus::kRetry) {
         break;
       }

@@ -5,6 +5,7 @@
 
 #include "node/channels.h"
 #include "node/replica_view.h"
+#include "node/stalls/stall_recorder.h"
 #include "raft/raft.h"
 
 namespace flatlog {
@@ -19,7 +20,7 @@ class PeerRouter {
   [[nodiscard]] const std::vector<std::unique_ptr<PeerChannel>>& get_channels() const { return channels_; }
   void add_inbound_queue(RecordQueue& queue) { inbound_queues_.push_back(&queue); }
 
-  std::size_t receive_frames(Raft& raft, Nanoseconds now_ns);
+  std::size_t receive_frames(Raft& raft, StallRecorder& stalls, Nanoseconds now_ns);
   // Queues `frame`, with the ring's entries up to `last_index` unless that is 0. Returns false if the queue is full.
   bool queue_frame(std::size_t slot_index, ReplicaId id, Bytes frame, Index last_index);
   // Hands the queued frames to the agents, and returns their count. The ring must be published first.

@@ -192,7 +192,9 @@ void Admission::admit_datagram_request(Bytes record) {
   }
   for (Bytes held; !(held = orderer_.take_successor(header.requester)).empty();) {
     has_group_space_ = false;  // It was checked without the held requests.
-    admit_record(RecordQueue::get_header<RequestRecord>(held), held.subspan(sizeof(header)));
+    const auto& successor = RecordQueue::get_header<RequestRecord>(held);
+    replies_.get_commit_meter().record_reordering(successor.requester.read_time_ns, header.requester.read_time_ns);
+    admit_record(successor, held.subspan(sizeof(header)));
   }
 }
 

@@ -173,7 +173,7 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   const Index previous_durable_index = disk_.durable_index;
   std::size_t work_count = synchronize_hard_state();
   raft_.begin_cycle(now_ns, read_disk_state(now_ns));
-  work_count += parts_.peers.receive_frames(raft_, now_ns);
+  work_count += parts_.peers.receive_frames(raft_, stalls_, now_ns);
   work_count += receive_fetched_entries();
   work_count += advance_install();
   track_leadership();
@@ -208,6 +208,9 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   // The cache misses of uncommitted entries overlap with their replication.
   if (applies_entries && log_.get_last_index() >= prefetched_index_ + kMinPrefetchCount) prefetch_entries();
   work_count += synchronize_hard_state();
+  stalls_.record_poll(
+      now_ns, work_count + query_count,
+      {log_.get_last_index(), disk_.durable_index, log_.get_commit_index(), applied_index_, notice_.is_serving != 0});
   const bool is_idle = status_.is_serving != 0 && !is_saving_hard_state_ && applied_index_ == log_.get_commit_index() &&
                        query_count == 0;
   poll_schedule_.record_poll(now_ns, is_idle, parts_.replica.clock);
@@ -400,6 +403,7 @@ void Sequencer::run_timers(Nanoseconds now_ns) {
   if (!is_installing_) auditor_.run_timers(!disk_.is_log_full);
   publish_status(now_ns);
   freshness_.publish_fetching_members(status_);
+  stalls_.run_timer(now_ns);
   log_wait_reason(now_ns);
   if (!is_shutdown_requested_) return;
   raft_.stop_campaigning();

@@ -39,6 +39,7 @@ struct SequencerParts {
   std::uint64_t build_id = 0;
   bool is_embedded = false;
   bool is_alone_on_host = false;
+  bool is_spinning = false;
 };
 
 // The agent that owns Raft, the ring and the serving state. It connects them to the queues and the log writer.
@@ -49,6 +50,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   // Blocks while it replays the disk.
   void recover();
   std::size_t poll(Nanoseconds now_ns) override;
+  [[nodiscard]] StallRecorder& get_stall_recorder() { return stalls_; }
 
   // ---- Any thread ----
   [[nodiscard]] bool has_work(Nanoseconds now_ns) const override;
@@ -106,6 +108,8 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   ClockKeeper clock_keeper_;
   HighRateDetector rate_detector_;
   FreshnessPublisher freshness_{config_, raft_, log_, parts_.published};
+  StallRecorder stalls_{{parts_.replica, raft_, parts_.peers, replies_.get_commit_meter(), parts_.clients.repeat_count,
+                         parts_.published.stalls, parts_.is_spinning}};
 
   DiskState disk_;
   HardState hard_state_;  // Saved, or being saved.
