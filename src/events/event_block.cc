@@ -117,10 +117,7 @@ void BlockBuilder::publish_event(Bytes key, Bytes value) {
                            .timestamp_ns = entry.timestamp_ns};
   const PartitionIndex partition = compute_partition(key, static_cast<PartitionIndex>(block_.partitions.size()));
   const MutableBytes event = extend_slice(partition, sizeof(header) + key.size() + value.size());
-  // A copy of the whole header would stall store forwarding until the cache misses of the command have ended.
-  store_struct(event.subspan(offsetof(EventHeader, sizes)), header.sizes);
-  store_struct(event.subspan(offsetof(EventHeader, offset)), header.offset);
-  store_struct(event.subspan(offsetof(EventHeader, timestamp_ns)), header.timestamp_ns);
+  store_struct(event, header);
   copy_bytes(event.subspan(sizeof(header)), key);
   copy_bytes(event.last(value.size()), value);
   block_.header.slices[partition].end_offset = header.offset + 1;
