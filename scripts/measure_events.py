@@ -41,6 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration-s", type=int, default=8)
     parser.add_argument("--history", action="store_true")
     parser.add_argument("--consumers", type=int, default=0, help="the kcat processes of one group")
+    parser.add_argument("--lag", action="store_true", help="measures the lag of a Python consumer of one partition")
     parser.add_argument("--executable", type=Path, default=Path("build/release/flatlog"))
     return parser.parse_args()
 
@@ -103,7 +104,8 @@ def summarize_samples(samples: list[Sample], rate: int, lag_path: Path) -> dict[
         rows = (line.split() for line in lag_path.read_text().splitlines()[:-1])
         lags_ms = [int(lag) / 1e6 for arrival, lag in rows if first.time_s <= int(arrival) / 1e9 <= last.time_s]
         percentiles = statistics.quantiles(lags_ms, n=100)
-        result["lag_ms"] = {"p50": round(percentiles[49], 2), "p99": round(percentiles[98], 2)}
+        result["lag_ms"] = {"min": round(min(lags_ms), 2), "p50": round(percentiles[49], 2),
+                            "p99": round(percentiles[98], 2)}
     return result
 
 
@@ -129,21 +131,24 @@ def run_measurement(arguments: argparse.Namespace, cleanup: ExitStack) -> dict[s
     samples: list[Sample] = []
     counters: list[subprocess.Popen[bytes]] = []
     consumers: list[subprocess.Popen[bytes]] = []
+    has_consumers = False
     while bench.poll() is None:
         time.sleep(SAMPLE_INTERVAL_S)
         try:
             samples.append(read_sample(server.pid))
         except urllib.error.URLError:
             assert server.poll() is None
-        if len(consumers) < arguments.consumers and samples and samples[-1].metrics["events_last_index"]:
+        if not has_consumers and samples and samples[-1].metrics["events_last_index"]:
+            has_consumers = True
             for _ in range(arguments.consumers):
                 consumers.append(start_process("kcat", "-b", KAFKA_ADDRESS, "-q", "-f", r"%S\n", "-G", "group",
                                                "-Xheartbeat.interval.ms=100", "events", stdout=subprocess.PIPE))
                 counters.append(start_process("awk", "{ sum += $1 } END { print sum }", stdin=consumers[-1].stdout,
                                               stdout=subprocess.PIPE))
-            probe = multiprocessing.Process(target=record_lags, args=[scratch / "lags"])
-            probe.start()
-            cleanup.callback(probe.kill)
+            if arguments.lag:
+                probe = multiprocessing.Process(target=record_lags, args=[scratch / "lags"])
+                probe.start()
+                cleanup.callback(probe.kill)
 
     result = summarize_samples(samples, arguments.rate, scratch / "lags") | {"bench_status": bench.returncode}
     if consumers:
