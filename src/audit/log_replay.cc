@@ -95,7 +95,7 @@ bool LogReplay::apply_entries(Nanoseconds timeout_ns, const std::function<void(c
 }
 
 void LogReplay::check_start_index() {
-  EntryStream stream = open_stream({.first_index = start_index_ + 1, .is_subscriber = true});
+  EntryStream stream = open_stream({.first_index = start_index_ + 1, .role = ReaderRole::kSubscriber});
   try {
     while (stream.get_commit_index() < start_index_ && !stream.get_first_available_index()) {
       if (stop_source_.stop_requested()) throw_error("the reader was closed");

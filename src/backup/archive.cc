@@ -18,10 +18,10 @@ struct ArchiveSource {
   ArchiveSource(const Config& config, const ArchiveOptions& options)
       : configured_nodes(config.nodes),
         log(config),
-        stream(log.open_stream({.last_index = options.last_index,
-                                .retention_timeout_ns = kRetentionTimeoutNs,
-                                .skips_full_nodes = options.allows_gap,
-                                .is_subscriber = true})),
+        stream(
+            log.open_stream({.last_index = options.last_index,
+                             .retention_timeout_ns = kRetentionTimeoutNs,
+                             .role = options.allows_gap ? ReaderRole::kSkippingSubscriber : ReaderRole::kSubscriber})),
         reporter(log.create_archive_reporter()) {}
 
   std::vector<NodeConfig> configured_nodes;

@@ -62,7 +62,7 @@ BackupResult write_backup(RemoteLog& log, const fs::path& directory, const LogEn
   ArchiveWriter writer(directory, make_archive_origin(log.get_config().cluster_id, log.get_config().state_machine),
                        ArchiveOptions().file_size_bytes);
   writer.start_backup();
-  EntryStreamOptions stream_options{.first_index = min_snapshot_index, .expects_entries = true};
+  EntryStreamOptions stream_options{.first_index = min_snapshot_index, .role = ReaderRole::kCommittedRangeReader};
   // While the backup may start at index 1, no full or silent node is awaited.
   if (min_snapshot_index == 1) stream_options.retention_timeout_ns = 0;
   EntryStream stream = log.open_stream(stream_options);

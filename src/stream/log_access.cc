@@ -34,7 +34,7 @@ std::unique_ptr<BackgroundStream> LogAccess::open_stream(const ReadPosition& pos
     return std::make_unique<ChainedStream>(open_live_stream({.first_index = position.next_index,
                                                              .previous_checksum = position.previous_checksum,
                                                              .last_index = last_index,
-                                                             .is_subscriber = true,
+                                                             .role = ReaderRole::kSubscriber,
                                                              .on_disconnect = handler}),
                                            archive_ ? &*archive_ : nullptr);
   };
@@ -48,7 +48,9 @@ ReadPosition LogAccess::find_start_position(const StartPoint& start, const ReadP
   // No caller can cancel the search, so it has a limit even if the reads have none.
   const Nanoseconds timeout_ns = std::min(unavailable_timeout_ns_, EntryStreamOptions().unavailable_timeout_ns);
   std::optional<EntryStream> stream;
-  if (log_) stream.emplace(log_->open_stream({.unavailable_timeout_ns = timeout_ns, .is_subscriber = true}, node_id_));
+  if (log_)
+    stream.emplace(
+        log_->open_stream({.unavailable_timeout_ns = timeout_ns, .role = ReaderRole::kSubscriber}, node_id_));
   EntryStream* live = stream ? &*stream : nullptr;
   const EntryId previous = start.mode == StartMode::kLatest
                                ? find_last_entry(live, timeout_ns)

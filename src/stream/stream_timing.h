@@ -1,6 +1,8 @@
 // The intervals of the stream protocol. They scale with the election timeout.
 #pragma once
 
+#include <algorithm>
+
 #include "config/config.h"
 
 namespace flatlog {
@@ -24,6 +26,12 @@ struct StreamTiming {
   // Only a current node's log is known to be the cluster's. A node that has just started is neither of these.
   [[nodiscard]] bool is_current(Nanoseconds staleness_ns) const { return staleness_ns < silence_timeout_ns; }
   [[nodiscard]] bool is_stale(Nanoseconds staleness_ns) const { return staleness_ns > max_staleness_ns; }
+
+  // After `pass_count` earlier passes over the sources have failed too.
+  [[nodiscard]] Nanoseconds get_retry_delay_ns(std::size_t pass_count) const {
+    constexpr std::size_t kMaxDoublingCount = 4;
+    return heartbeat_interval_ns / 2 << std::min(pass_count, kMaxDoublingCount);
+  }
 
   Nanoseconds heartbeat_interval_ns;
   Nanoseconds silence_timeout_ns;

@@ -33,8 +33,7 @@ TimeBound search_live_log(EntryStream& stream, Nanoseconds timestamp_ns, TimeBou
         later_index = index;
       }
     } catch (const IndexNotRetained& error) {
-      CHECK(error.get_first_available_index() > index);
-      index = error.get_first_available_index();
+      index = std::max(error.get_first_available_index(), index + 1);
       bound = {.previous = {.index = index - 1}, .is_proven = false};
       if (later_index < index) later_index = 0;
       continue;

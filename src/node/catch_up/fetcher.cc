@@ -132,8 +132,7 @@ void Fetcher::open_stream() {
   EntryStreamOptions options = get_stream_options(std::move(sources));
   options.first_index = kMaxIndex;
   options.unavailable_timeout_ns = 0;
-  options.expects_entries = !is_observer_ && !is_probing_;
-  options.is_fetcher = !is_probing_;
+  if (!is_probing_) options.role = is_observer_ ? ReaderRole::kObserver : ReaderRole::kFollower;
   if (code_tracker_ != nullptr && code_tracker_->is_enabled()) {
     options.avoids_snapshot = std::bind_front(&CodeTracker::has_later_code, code_tracker_);
   }

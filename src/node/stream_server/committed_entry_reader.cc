@@ -42,7 +42,7 @@ void CommittedEntryReader::open_stream(const EntryId& previous_id, Index last_in
                                      .last_index = last_index,
                                      .max_batch_bytes = buffer_.size(),
                                      .retention_timeout_ns = 0,
-                                     .expects_entries = true,
+                                     .role = ReaderRole::kCommittedRangeReader,
                                      .local_id = replica_.id});
   stream_->seek_after_entry(previous_id);
 }

@@ -32,7 +32,7 @@ class StreamScenario : public Scenario {
             {.sources = sources,
              .first_index = first_index,
              .unavailable_timeout_ns = unavailable_timeout_ns,
-             .is_subscriber = true}};
+             .role = ReaderRole::kSubscriber}};
   }
 
   // Returns whether the stream reaches the commit index of replica 1 within `timeout_ns`.

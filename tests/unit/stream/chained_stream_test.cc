@@ -38,9 +38,9 @@ struct ChainedStreamTest : ::testing::Test, StreamCluster {
   ArchiveStream& open_archive() { return archive.emplace(std::vector{directory.get_path()}); }
 
   CommandReader open_reader(ReadPosition position = {}, StartPoint start = {}) {
-    EntryStream live = open_stream(
-        {2, 3, 1},
-        {.first_index = position.next_index, .previous_checksum = position.previous_checksum, .is_subscriber = true});
+    EntryStream live = open_stream({2, 3, 1}, {.first_index = position.next_index,
+                                               .previous_checksum = position.previous_checksum,
+                                               .role = ReaderRole::kSubscriber});
     return {std::make_unique<ChainedStream>(std::move(live), &open_archive()), config, nullptr, start};
   }
 
@@ -57,7 +57,7 @@ struct ChainedStreamTest : ::testing::Test, StreamCluster {
   }
 
   EntryId find_time(Nanoseconds time_ns) {
-    EntryStream live = open_stream({2, 3, 1}, {.is_subscriber = true});
+    EntryStream live = open_stream({2, 3, 1}, {.role = ReaderRole::kSubscriber});
     return find_last_entry_before(time_ns, archive ? &*archive : nullptr, &live);
   }
 

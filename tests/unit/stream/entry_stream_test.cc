@@ -80,14 +80,14 @@ TEST_F(EntryStreamTest, ResumesWithoutGapOrDuplicateAfterResets) {
 
 TEST_F(EntryStreamTest, SubscriberBeyondEveryLogGetsError) {
   commit_entries(10);
-  EntryStream stream = open_stream({1, 2, 3}, {.first_index = 12, .is_subscriber = true});
+  EntryStream stream = open_stream({1, 2, 3}, {.first_index = 12, .role = ReaderRole::kSubscriber});
   EXPECT_THROW(stream.read_entries(kSecond), IndexBeyondLog);
 }
 
 TEST_F(EntryStreamTest, SubscriberAheadOfLaggingFollowersGetsNoError) {
   nodes[2]->follows_leader = nodes[3]->follows_leader = false;
   commit_entries(10);
-  EntryStream stream = open_stream({1, 2, 3}, {.first_index = 11, .is_subscriber = true});
+  EntryStream stream = open_stream({1, 2, 3}, {.first_index = 11, .role = ReaderRole::kSubscriber});
   EXPECT_THAT(stream.read_entries(5 * kSecond).entries, IsEmpty());
   EXPECT_THAT(reasons, Contains(DisconnectReason::kStale));
   EXPECT_EQ(stream.get_commit_index(), 10);

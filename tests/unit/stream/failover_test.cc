@@ -98,7 +98,8 @@ TEST_F(FailoverTest, NotRetainedNamesAStoppedNodeThatWasStaleEarlier) {
   for (const auto& [id, node] : nodes) node->set_leader(0);
   std::list<EntryStream> streams;  // They pause at different positions of a pass.
   for (Nanoseconds duration_ns = kSecond; duration_ns < 2 * kSecond; duration_ns += 200 * kMillisecond) {
-    streams.emplace_back(open_stream({3, 2, 1}, {.unavailable_timeout_ns = kNoDeadline, .is_subscriber = true}))
+    streams
+        .emplace_back(open_stream({3, 2, 1}, {.unavailable_timeout_ns = kNoDeadline, .role = ReaderRole::kSubscriber}))
         .read_entries(duration_ns);
   }
   nodes.clear();
@@ -116,7 +117,7 @@ TEST_F(FailoverTest, NodeThatStaysStaleDoesNotDelayNotRetained) {
   nodes[3]->set_leader(0);
   run_load(kSecond);
   recycle_entries(2, 500);
-  EntryStream stream = open_stream({3, 2}, {.is_subscriber = true});
+  EntryStream stream = open_stream({3, 2}, {.role = ReaderRole::kSubscriber});
   EXPECT_THAT([&] { stream.read_entries(100 * kMillisecond); },
               ThrowsMessage<IndexNotRetained>(HasSubstr("no longer retained")));
 }
@@ -137,7 +138,7 @@ TEST_F(FailoverTest, ConflictIsReportedWhileMostNodesAreDown) {
   add_observers({{2}, {2}, {2}});
   for (const ReplicaId id : {3, 4, 5, 6}) nodes.erase(id);
   for (const Index index : {5, 10}) {
-    EntryStream stream = open_stream({4, 5, 6, 1, 2, 3}, {.is_subscriber = true});
+    EntryStream stream = open_stream({4, 5, 6, 1, 2, 3}, {.role = ReaderRole::kSubscriber});
     stream.seek_after_entry({index, 1, ids[index].checksum + 1});
     EXPECT_THAT([&] { stream.read_entries(kSecond); }, ThrowsMessage<Error>(HasSubstr("rolled back")));
   }
@@ -485,7 +486,7 @@ TEST_F(FailoverTest, HeartbeatsThatWaitedInTheSocketDoNotAdvanceTheFreshness) {
 }
 
 TEST_F(FailoverTest, FramesThatWaitedAtTheSourceDoNotMakeAnObserverCurrent) {
-  EntryStream stream = open_stream({2}, {.is_fetcher = true});
+  EntryStream stream = open_stream({2}, {.role = ReaderRole::kObserver});
   stream.read_entries(100 * kMillisecond);
   const Nanoseconds pause_time_ns = clock.get_monotonic_ns();
   run_load(2 * kSecond);
@@ -526,7 +527,7 @@ class RetainingNodeTest : public FailoverTest {
     network.block_link(id, kClientHostId);
   }
 
-  EntryStream open_subscriber() { return open_stream({3, 2, 1}, {.is_subscriber = true}); }
+  EntryStream open_subscriber() { return open_stream({3, 2, 1}, {.role = ReaderRole::kSubscriber}); }
 };
 
 TEST_F(RetainingNodeTest, ShortOutageIsNoGap) {
@@ -547,7 +548,8 @@ TEST_F(RetainingNodeTest, PauseOfTheProcessAfterAShortOutageIsNoGap) {
     for (const Nanoseconds outage_ms : {30, 65, 100, 125, 400, 700, 4500}) {
       SCOPED_TRACE(fmt::format("dial_duration_ns={} outage_ms={}", dial_duration_ns, outage_ms));
       block_replica(3, dial_duration_ns);
-      EntryStream stream = open_stream({3, 2, 1}, {.unavailable_timeout_ns = kNoDeadline, .is_subscriber = true});
+      EntryStream stream =
+          open_stream({3, 2, 1}, {.unavailable_timeout_ns = kNoDeadline, .role = ReaderRole::kSubscriber});
       EXPECT_THAT(stream.read_entries(outage_ms * kMillisecond).entries, IsEmpty());
       network.unblock_all_links();
       scheduler.sleep_for(12 * kSecond);
@@ -580,7 +582,7 @@ TEST_F(FailoverTest, RemovedReplicaServesWhatTheMembersLack) {
     recycle_entries(id, 500);
   }
   for (const bool needs_snapshot : {false, true}) {
-    EntryStream stream = open_stream({2, 3, 1}, {.first_index = 500, .is_subscriber = true});
+    EntryStream stream = open_stream({2, 3, 1}, {.first_index = 500, .role = ReaderRole::kSubscriber});
     ASSERT_TRUE(read_to_end(stream, 10 * kSecond));
     stream.seek_to_index(needs_snapshot ? 1 : 11);
     ASSERT_TRUE(!needs_snapshot || download_snapshot(stream));

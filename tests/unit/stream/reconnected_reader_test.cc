@@ -22,7 +22,7 @@ class ReconnectedReaderTest : public ::testing::Test, public StreamCluster {
   }
 
   EntryStream open_subscriber() {
-    return open_stream({3, 2}, {.unavailable_timeout_ns = kNoDeadline, .is_subscriber = true});
+    return open_stream({3, 2}, {.unavailable_timeout_ns = kNoDeadline, .role = ReaderRole::kSubscriber});
   }
 
   // Partitions the reader for 15 s, and returns once replica 2 has answered after that. Replica 3 stays blocked.
@@ -71,7 +71,7 @@ TEST_F(ReconnectedReaderTest, GapIsReportedAlthoughEveryDialFailsSoonAfterItsTim
   wrap_logs();
   block_only_replicas({3});
   network.get_conditions().handshake_timeout_ns = 310 * kMillisecond;
-  EXPECT_THROW(open_stream({2, 3}, {.is_subscriber = true}).read_entries(7 * kSecond), IndexNotRetained);
+  EXPECT_THROW(open_stream({2, 3}, {.role = ReaderRole::kSubscriber}).read_entries(7 * kSecond), IndexNotRetained);
 }
 
 TEST_F(ReconnectedReaderTest, UnavailableTimeoutDoesNotPreemptTheGapOfADistantSubscriber) {
@@ -79,7 +79,7 @@ TEST_F(ReconnectedReaderTest, UnavailableTimeoutDoesNotPreemptTheGapOfADistantSu
   block_only_replicas({3});
   for (Nanoseconds delay_ms = 100; delay_ms <= 1200; delay_ms += 50) {
     for (const HostId id : {1, 2}) network.set_host_delay(id, delay_ms * kMillisecond);
-    EXPECT_THROW(open_stream({1, 2, 3}, {.is_subscriber = true}).read_entries(30 * kSecond), IndexNotRetained)
+    EXPECT_THROW(open_stream({1, 2, 3}, {.role = ReaderRole::kSubscriber}).read_entries(30 * kSecond), IndexNotRetained)
         << "delay_ms=" << delay_ms;
   }
 }

@@ -1,7 +1,7 @@
-// The snapshot download of an EntryStream.
+#include "stream/snapshot_search.h"
+
 #include <algorithm>
 
-#include "stream/entry_stream.h"
 #include "stream/snapshot_download.h"
 
 namespace flatlog {
@@ -60,7 +60,7 @@ class MonitoredDownload final : public SnapshotReader {
 // The sources whose snapshot EntryStreamOptions::avoids_snapshot selects. They get a second attempt after all others.
 class AvoidedSources {
  public:
-  explicit AvoidedSources(const EntryStreamOptions& options) : is_avoided_(options.avoids_snapshot) {}
+  explicit AvoidedSources(std::function<bool(const CodeHistory&)> is_avoided) : is_avoided_(std::move(is_avoided)) {}
 
   bool try_defer_source(const StreamSource& source, const SnapshotReader& snapshot) {
     if (!is_avoided_ || !is_avoided_(snapshot.read_code_history())) return false;
@@ -95,82 +95,76 @@ bool is_interrupted_transfer(const std::optional<SnapshotDownload>& download, Di
 
 }  // namespace
 
-std::optional<SnapshotInfo> EntryStream::download_snapshot(const SnapshotHandler& handle_snapshot) {
+std::optional<DownloadedSnapshot> SnapshotSearch::download_snapshot(const SnapshotHandler& handle_snapshot) {
   using enum DisconnectReason;
-  restore_former_members();
-  restart_pass(0, 0);
-  silent_nodes_.close_connections();
-  Nanoseconds start_time_ns = clock_.get_monotonic_ns();  // Of the wait for silent nodes.
-  bool had_answer = false;                                // In the previous pass.
-  std::optional<Nanoseconds> failure_time_ns;             // A download that fails may have taken any time.
+  Nanoseconds start_time_ns = clock.get_monotonic_ns();  // Of the wait for silent nodes.
+  bool had_answer = false;                               // In the previous pass.
+  std::optional<Nanoseconds> failure_time_ns;            // A download that fails may have taken any time.
   std::size_t interrupted_pass_count = 0;
   for (std::size_t pass_count = 0;; ++pass_count) {
-    std::map<ReplicaId, Disconnect> disconnects;
-    const std::size_t source_count = options_.sources.size();
+    Disconnects disconnects;
+    const std::size_t source_count = selector.get_sources().size();
     bool was_interrupted = false;
     if (const auto info = run_download_pass(handle_snapshot, disconnects, was_interrupted)) return info;
-    if (options_.sources.size() > source_count) continue;
-    const Nanoseconds now_ns = clock_.get_monotonic_ns();
-    if ((was_interrupted && ++interrupted_pass_count <= options_.max_interruption_count) || !failure_time_ns) {
+    if (selector.get_sources().size() > source_count) continue;
+    const Nanoseconds now_ns = clock.get_monotonic_ns();
+    if ((was_interrupted && ++interrupted_pass_count <= max_interruption_count) || !failure_time_ns) {
       failure_time_ns = now_ns;
     }
     const bool has_refusal = count_reason(disconnects, kTooManySubscribers) + count_reason(disconnects, kClosed) > 0;
     const bool has_answer = count_reason(disconnects, kNoSnapshot) > 0;
     bool is_decided = !has_refusal;
     if (count_reason(disconnects, kTimeout) > 0) {
-      download_timeout_ns_ = std::min(2 * download_timeout_ns_, timing_.max_silence_timeout_ns / 2);
-      is_decided &= had_answer && now_ns - start_time_ns + download_timeout_ns_ > options_.retention_timeout_ns;
+      silence_timeout_ns = std::min(2 * silence_timeout_ns, timing.max_silence_timeout_ns / 2);
+      is_decided &= had_answer && now_ns - start_time_ns + silence_timeout_ns > policy.retention_timeout_ns;
     }
     // A timeout before the first answer may be due to the reader's own partition.
     had_answer = has_answer;
     if (!has_answer) start_time_ns = now_ns;
-    if ((is_decided || options_.is_fetcher || options_.retention_timeout_ns == 0) && has_answer) return std::nullopt;
+    if ((is_decided || policy.is_node() || policy.retention_timeout_ns == 0) && has_answer) return std::nullopt;
     // Each call restarts retention_timeout_ns, so a shorter unavailable_timeout_ns must not interrupt that wait.
     const bool awaits_only_silent_nodes = has_answer && !has_refusal;
-    if ((!awaits_only_silent_nodes && now_ns - *failure_time_ns >= options_.unavailable_timeout_ns) ||
-        count_reason(disconnects, kRejected) == options_.sources.size()) {
-      throw_unavailable(disconnects);
+    if ((!awaits_only_silent_nodes && now_ns - *failure_time_ns >= policy.unavailable_timeout_ns) ||
+        count_reason(disconnects, kRejected) == selector.get_sources().size()) {
+      throw_unavailable(disconnects, selector.get_sources().size());
     }
-    clock_.sleep_for(get_retry_delay_ns(pass_count));
+    clock.sleep_for(timing.get_retry_delay_ns(pass_count));
   }
 }
 
-void EntryStream::check_snapshot_history(const StreamConnection& connection, const EntryId& last_id) const {
-  check_source_history(connection, last_id);
-  if (verifies_position() && connection.get_term_starts().has_conflict(previous_, term_start_)) {
-    if (timing_.is_current(connection.get_last_header().staleness_ns)) throw LogConflict(previous_.index);
+void SnapshotSearch::check_snapshot_history(const StreamConnection& connection, const EntryId& last_id) const {
+  cursor.check_source_history(connection, last_id);
+  if (policy.verifies_position() && cursor.has_conflict(connection.get_term_starts())) {
+    if (timing.is_current(connection.get_last_header().staleness_ns)) throw LogConflict(cursor.get_previous_id().index);
     connection.throw_failure(DisconnectReason::kStale,
-                             fmt::format("its snapshot does not continue entry {}", previous_.index));
+                             fmt::format("its snapshot does not continue entry {}", cursor.get_previous_id().index));
   }
 }
 
-std::optional<SnapshotInfo> EntryStream::run_download_pass(const SnapshotHandler& handle_snapshot,
-                                                           std::map<ReplicaId, Disconnect>& disconnects,
-                                                           bool& was_interrupted) {
-  SourceList sources = options_.sources;
-  std::ranges::stable_partition(sources, [&](const auto& source) { return !silent_nodes_.contains_node(source.id); });
+std::optional<DownloadedSnapshot> SnapshotSearch::run_download_pass(const SnapshotHandler& handle_snapshot,
+                                                                    Disconnects& disconnects, bool& was_interrupted) {
+  SourceList sources = selector.get_sources();
+  std::ranges::stable_partition(sources, [&](const auto& source) { return !selector.is_silent(source.id); });
   SourcePass pass(sources);
   std::multimap<double, StreamSource, std::greater<>> slow_sources;  // By bytes per second.
   std::size_t abandoned_count = 0;
   std::optional<Index> current_commit_index;  // The highest of the current nodes.
-  AvoidedSources avoided_sources(options_);
+  AvoidedSources avoided_sources(avoids_snapshot);
   while (!pass.is_finished() || !slow_sources.empty() || avoided_sources.try_restart_pass(pass)) {
-    const bool is_monitored = !pass.is_finished() && !is_pinned() && abandoned_count < kMaxAbandonedDownloadCount;
+    const bool is_monitored =
+        !pass.is_finished() && !selector.is_pinned() && abandoned_count < kMaxAbandonedDownloadCount;
     const StreamSource source =
         is_monitored || slow_sources.empty() ? pass.take_source() : slow_sources.extract(slow_sources.begin()).mapped();
-    StreamConnectionOptions options = get_connection_options(StreamFrameType::kDownloadSnapshot);
-    options.silence_timeout_ns = download_timeout_ns_;
-    options.stop_token = options_.stop_token;
-    options.includes_code_history = options_.avoids_snapshot != nullptr;
-    StreamConnection connection(network_, clock_, source, options);
+    request.silence_timeout_ns = silence_timeout_ns;
+    StreamConnection connection(network, clock, source, request);
     std::optional<SnapshotDownload> download;
     std::optional<MonitoredDownload> monitored;
     try {
-      const SnapshotInfo info = download.emplace(connection, get_next_index()).get_info();
+      const SnapshotInfo info = download.emplace(connection, cursor.get_next_index()).get_info();
       adopt_notice(connection);
       if (avoided_sources.try_defer_source(source, *download)) continue;
       // No checksum ties a snapshot to the cluster's history, and a node that is not current may have another one.
-      if (!timing_.is_current(connection.get_last_header().staleness_ns) && !is_pinned()) {
+      if (!timing.is_current(connection.get_last_header().staleness_ns) && !selector.is_pinned()) {
         if (!source.is_fallback) {
           pass.defer_fallback(source);
           continue;
@@ -179,15 +173,13 @@ std::optional<SnapshotInfo> EntryStream::run_download_pass(const SnapshotHandler
       }
       check_snapshot_history(connection, info.last_id);
       SnapshotReader* content = &*download;
-      if (is_monitored) content = &monitored.emplace(*download, connection, clock_, rate_meter_);
+      if (is_monitored) content = &monitored.emplace(*download, connection, clock, rate_meter);
       handle_snapshot(download->get_term(), info, *content);
-      seek_after_entry(info.last_id, connection.get_term_starts().find_start(info.last_id.term));
-      restart_pass(source.id, 0);
-      download_timeout_ns_ = timing_.max_staleness_ns;
-      return info;
+      silence_timeout_ns = timing.max_staleness_ns;
+      return DownloadedSnapshot{info, connection.get_term_starts().find_start(info.last_id.term), source.id};
     } catch (const StreamFailure& failure) {
       adopt_notice(connection);
-      if (const StreamHeader& header = connection.get_last_header(); timing_.is_current(header.staleness_ns)) {
+      if (const StreamHeader& header = connection.get_last_header(); timing.is_current(header.staleness_ns)) {
         current_commit_index = std::max(current_commit_index.value_or(0), header.commit_index);
       }
       if (monitored && monitored->get_slow_bytes_per_s() > 0) {
@@ -198,8 +190,8 @@ std::optional<SnapshotInfo> EntryStream::run_download_pass(const SnapshotHandler
       was_interrupted |= is_interrupted_transfer(download, failure.get_reason());
       if (failure.get_reason() == DisconnectReason::kNodeIsLeader) {
         pass.defer_leader(source);
-      } else if (options_.on_disconnect) {
-        options_.on_disconnect(failure.get_disconnect());
+      } else if (on_disconnect) {
+        on_disconnect(failure.get_disconnect());
       }
     }
   }

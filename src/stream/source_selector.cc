@@ -1,0 +1,273 @@
+#include "stream/source_selector.h"
+
+#include <algorithm>
+
+#include "stream/restored_index.h"
+
+namespace flatlog {
+
+SourceSelector::SourceSelector(const Config& config, Network& network, Clock& clock, const StreamPolicy& policy,
+                               SourceList sources, ReplicaId local_id)
+    : network_(network),
+      clock_(clock),
+      timing_(config),
+      policy_(policy),
+      cluster_id_(config.cluster_id),
+      local_id_(local_id),
+      sources_(std::move(sources)) {
+  CHECK(!sources_.empty());
+  for (const NodeConfig& node : config.nodes) {
+    states_[node.id].is_observer = node.is_observer;
+    if (is_pinned() && !node.is_observer) witnesses_.push_back({node.id, node.address});
+  }
+}
+
+void SourceSelector::add_members(const Membership& membership) {
+  const std::size_t previous_count = sources_.size();
+  add_member_sources(is_pinned() ? witnesses_ : sources_, membership, local_id_);
+  // No pass may conclude anything without the new members.
+  for (const StreamSource& source : std::span(sources_).subspan(previous_count)) pass_.add_source(source);
+}
+
+void SourceSelector::adopt_notice(const LeaderNotice& notice, bool is_current, ReplicaId reporter_id,
+                                  ReplicaId source_id) {
+  if (notice.leader_id != 0) leader_id_ = notice.leader_id;
+  add_members(notice.membership);
+  if (is_current && local_id_ == 0 && !is_pinned() && !needs_former_members_) {
+    remove_former_members(notice.membership, reporter_id, source_id);
+  }
+}
+
+// Each one whose host is gone would delay every failover. A new member's id is above all earlier ones, so a lower id
+// never returns. The sources that are in use stay.
+void SourceSelector::remove_former_members(const Membership& membership, ReplicaId reporter_id, ReplicaId source_id) {
+  ReplicaId max_id = 0;
+  for (const Member& member : membership.get_members()) max_id = std::max(max_id, member.id);
+  const auto is_removed = [&](const StreamSource& source) {
+    return source.id < max_id && membership.find_member(source.id) == nullptr && !states_[source.id].is_observer &&
+           source.id != reporter_id && source.id != source_id;
+  };
+  for (const StreamSource& source : sources_) {
+    if (!is_removed(source)) continue;
+    pass_.remove_source(source.id);
+    // A later gap is not delayed again by one that stays silent.
+    if (SourceState& state = states_[source.id]; !state.former_source) {
+      state.former_source = source;
+      state.silence.reset();
+    }
+  }
+  std::erase_if(sources_, is_removed);
+  CHECK(!sources_.empty());
+}
+
+// The members may all have started from a later snapshot.
+void SourceSelector::restore_former_members() {
+  needs_former_members_ = true;
+  for (const auto& [id, state] : states_) {
+    if (!state.former_source || std::ranges::count(sources_, id, &StreamSource::id) > 0) continue;
+    sources_.push_back(*state.former_source);
+    pass_.append_source(*state.former_source);
+  }
+}
+
+void SourceSelector::select_source(ReplicaId first_id, ReplicaId last_id) {
+  restart_pass(first_id, last_id);
+  if (first_id == leader_id_) pass_.accept_leader();
+}
+
+std::unique_ptr<StreamConnection> SourceSelector::take_ready_connection() {
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  for (auto& [id, state] : states_) {
+    if (!state.silence) continue;
+    const SilentNode::PollResult result = state.silence->poll_connection(timing_, now_ns);
+    if (result == SilentNode::PollResult::kHasInput) return state.silence->take_connection();
+    if (result == SilentNode::PollResult::kRefused) state.silence.reset();  // The next pass reports it.
+  }
+  return nullptr;
+}
+
+bool SourceSelector::has_finished_pass() {
+  if (pass_.is_finished() &&
+      (outage_.first_available_index || count_reason(list_failures(states_), DisconnectReason::kUnreadable) > 0)) {
+    restore_former_members();
+  }
+  return pass_.is_finished();
+}
+
+std::optional<Index> SourceSelector::conclude_pass(Index next_index) {
+  using enum OutageVerdict::Action;
+  CHECK(pass_.is_finished());
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  retry_time_ns_ = now_ns + timing_.get_retry_delay_ns(outage_.pass_count++);
+  const OutageVerdict verdict = classify_outage(states_, outage_, policy_, sources_.size(),
+                                                compute_restored_first_index(next_index, cluster_id_), now_ns);
+  Disconnects failures = list_failures(states_);
+  for (auto& [id, state] : states_) {
+    state.answers.failure.reset();
+    if (verdict.restarts_waits) state.wait_start_time_ns.reset();
+  }
+  for (const ReplicaId id : verdict.awaited_ids) states_[id].wait_start_time_ns = states_[id].get_wait_start_ns(now_ns);
+  outage_.first_available_index.reset();
+  previous_available_index_ = verdict.first_available_index;
+  restart_pass(0, 0);
+
+  if (verdict.action == kReportConflict) throw LogConflict(next_index - 1);
+  if (verdict.action == kReportUnavailable) {
+    outage_.start_time_ns.reset();
+    throw_unavailable(failures, sources_.size());
+  }
+  if (verdict.action == kRetry) return std::nullopt;
+  CHECK(verdict.first_available_index.has_value());
+  if (verdict.action == kContinueAfterRestore) return verdict.first_available_index;
+  std::erase_if(failures, [&](const auto& pair) { return std::ranges::count(verdict.awaited_ids, pair.first) == 0; });
+  throw IndexNotRetained(next_index, *verdict.first_available_index, verdict.awaited_ids,
+                         describe_disconnects(failures));
+}
+
+std::unique_ptr<StreamConnection> SourceSelector::start_attempt(StreamConnectionOptions options) {
+  CHECK(!pass_.is_finished());
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  const StreamSource source = pass_.take_source();
+  if (source.is_fallback && policy_.is_node() && outage_.first_available_index) return nullptr;
+  if (source.is_witness) options.first_index = options.last_index = kMaxIndex;
+  const auto connect = [&] { return std::make_unique<StreamConnection>(network_, clock_, source, options); };
+  SourceState& state = states_[source.id];
+  if (!state.silence) return connect();
+
+  if (!state.silence->has_connection()) state.silence->add_connection(connect(), /*has_timed_out=*/false, now_ns);
+  const Nanoseconds silence_ns = timing_.silence_timeout_ns + state.get_silence_ns(now_ns);
+  if (!outage_.start_time_ns) outage_.start_time_ns = now_ns;
+  state.answers.failure =
+      StreamFailure(source, DisconnectReason::kTimeout, fmt::format("no input for {} ms", silence_ns / kMillisecond))
+          .get_disconnect();
+  return nullptr;
+}
+
+bool SourceSelector::record_failure(const StreamFailure& failure, std::unique_ptr<StreamConnection> connection,
+                                    const StreamCursor& cursor, Nanoseconds attempt_time_ns, bool was_healthy) {
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  const StreamSource source = connection->get_source();
+  CHECK(failure.get_disconnect().node_id == source.id);
+  if (failure.get_reason() == DisconnectReason::kNotRetained &&
+      timing_.is_current(connection->get_last_header().staleness_ns)) {
+    outage_.membership = connection->get_notice().value_or(LeaderNotice()).membership;
+    if (cursor.has_conflict(connection->get_term_starts())) record_conflict();
+  }
+  if (SourceState& state = states_[source.id]; failure.get_reason() == DisconnectReason::kTimeout) {
+    const bool is_first_timeout = !state.silence;
+    if (is_first_timeout) state.silence.emplace(now_ns);
+    state.silence->add_connection(std::move(connection), is_first_timeout, now_ns);
+  } else {
+    state.silence.reset();
+    state.answers.attempt_time_ns = attempt_time_ns;
+  }
+  const bool is_answer = update_pass(failure, source, was_healthy);
+  if (is_answer) record_answer(failure);
+  if (policy_.retention_timeout_ns > 0 && has_partition_ended(failure)) restart_waits();
+  return is_answer;
+}
+
+bool SourceSelector::update_pass(const StreamFailure& failure, const StreamSource& source, bool was_healthy) {
+  if (failure.get_reason() == DisconnectReason::kNodeIsLeader) {
+    leader_id_ = source.id;
+    if (!was_healthy && source.avoids_leader) {
+      pass_.defer_leader(source);
+      return false;
+    }
+  }
+  if (failure.get_reason() == DisconnectReason::kStale && behind_time_ns_ && !source.is_witness) {
+    for (const StreamSource& witness : witnesses_) {
+      if (witness.id != source.id) pass_.add_witness(witness);
+    }
+  }
+  if (!outage_.start_time_ns) outage_.start_time_ns = clock_.get_monotonic_ns();
+  return !source.is_witness;
+}
+
+void SourceSelector::record_answer(const StreamFailure& failure) {
+  using enum DisconnectReason;
+  const Disconnect disconnect = failure.get_disconnect();
+  const DisconnectReason reason = disconnect.reason;
+  SourceAnswers& answers = states_[disconnect.node_id].answers;
+  answers.failure = disconnect;
+  answers.cannot_send_entry = reason == kUnreadable || reason == kStale || reason == kCorrupt;
+  if (reason != kNotRetained) return;
+  if (failure.get_first_available_index() < outage_.first_available_index.value_or(kMaxIndex)) {
+    outage_.first_available_index = failure.get_first_available_index();
+    retaining_id_ = disconnect.node_id;
+  }
+  if (std::exchange(answers.has_recycled_entry, true)) return;
+  // These nodes may have fetched the entry after their answer and before this node recycled it.
+  for (const StreamSource& source : sources_) {
+    const SourceAnswers& other = states_[source.id].answers;
+    if (policy_.retention_timeout_ns > 0 && other.cannot_send_entry && other.failure) pass_.append_source(source);
+  }
+  for (auto& [id, state] : states_) state.answers.cannot_send_entry = false;
+}
+
+bool SourceSelector::has_partition_ended(const StreamFailure& failure) {
+  using enum DisconnectReason;
+  const ReplicaId id = failure.get_disconnect().node_id;
+  const DisconnectReason reason = failure.get_reason();
+  if (id == gap_answer_.node_id && (reason == kTimeout || reason == kUnreachable || reason == kClosed)) {
+    gap_answer_.has_node_failed = true;
+  }
+  if (reason != kNotRetained) return false;
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  const GapAnswer previous = gap_answer_;
+  const bool was_interrupted = previous.has_node_failed && now_ns - previous.time_ns >= previous.min_interruption_ns;
+  gap_answer_ = {id, now_ns, previous.min_interruption_ns * (was_interrupted ? 2 : 1)};
+  return previous.node_id == 0 || was_interrupted;
+}
+
+void SourceSelector::restart_waits() {
+  const Nanoseconds now_ns = clock_.get_monotonic_ns();
+  for (auto& [id, state] : states_) {
+    if (state.silence) state.silence.emplace(now_ns);
+    state.wait_start_time_ns.reset();
+  }
+  // The longer timeout restarts too, so that it does not preempt the report of a gap.
+  if (policy_.retention_timeout_ns < policy_.unavailable_timeout_ns) outage_.start_time_ns = now_ns;
+}
+
+Nanoseconds SourceSelector::record_lagging_node() {
+  if (!behind_time_ns_) behind_time_ns_ = clock_.get_monotonic_ns();
+  return *behind_time_ns_;
+}
+
+void SourceSelector::record_success(ReplicaId id) {
+  states_[id].silence.reset();
+  states_[id].wait_start_time_ns.reset();
+  end_outage();
+}
+
+ReplicaId SourceSelector::record_seek(bool has_source) {
+  end_outage();
+  retry_time_ns_ = 0;
+  return has_source ? 0 : std::exchange(retaining_id_, 0);
+}
+
+void SourceSelector::end_outage() {
+  outage_ = {};
+  needs_former_members_ = false;
+  behind_time_ns_.reset();
+  previous_available_index_.reset();
+  for (auto& [id, state] : states_) state.answers = {};
+  close_connections();
+}
+
+void SourceSelector::forget_failures() {
+  for (auto& [id, state] : states_) {
+    state.silence.reset();
+    state.wait_start_time_ns.reset();
+  }
+  gap_answer_ = {};
+}
+
+void SourceSelector::close_connections() {
+  for (auto& [id, state] : states_) {
+    if (state.silence) state.silence->take_connection();
+  }
+}
+
+}  // namespace flatlog
