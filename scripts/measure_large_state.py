@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""Runs one replica with many open card holds at the peak rate, and then saves, kills, restarts and verifies it.
+"""Runs replicas with many open card holds at the peak rate, and then saves, kills, restarts and verifies them.
 
     scripts/measure_large_state.py --directory DIRECTORY --holds 1000000000 --accounts 100000000 fill run
 
-`fill` creates the replica and its first snapshot, and `run` needs an unused one. This example takes 35 GB of memory
-and 45 GB of disk.
+`fill` creates the replicas and their snapshots. `run` captures random holds, and needs unused replicas. `bench` runs
+`flatlog bench` beside the holds. This example takes 35 GB of memory and 45 GB of disk.
 """
 
 import argparse
@@ -12,14 +12,16 @@ import json
 import subprocess
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
 BUILD_DIRECTORY = Path(__file__).resolve().parent.parent / "build" / "release"
 FLATLOG = BUILD_DIRECTORY / "flatlog"
 BENCHMARK = BUILD_DIRECTORY / "tests" / "benchmark" / "large_state_benchmark"
-ID_RETENTION_S = 30
+ID_RETENTION_S = 12
+SPARE_ACCOUNT_COUNT = 4_000_000  # For the runs of `flatlog bench`.
 TIMEOUT_S = 3600
 
 
@@ -30,35 +32,37 @@ def print_duration(name: str) -> Iterator[None]:
     print(f"{name}_s={time.monotonic() - start_s:.1f}", flush=True)
 
 
-class Replica:
+class Cluster:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
         self.config_option = f"--config={options.directory / 'cluster.toml'}"
         self.start_time_path = options.directory / "start-time"
+        self.replica_options = [f"--replica={number + 1}" for number in range(options.replicas)]
 
     def create_files(self) -> None:
         options = self.options
         packed_count = 0 if options.ids == "arbitrary" else options.holds * 103 // 100
-        record_count = options.rate * (ID_RETENTION_S + 2) + max(options.holds - packed_count, 0) * 101 // 100
+        record_count = options.rate * ID_RETENTION_S * 2 + max(options.holds - packed_count, 0) * 101 // 100
         settings = [
-            f"max_accounts={options.accounts + 100}", f"max_packed_holds={packed_count}",
+            f"max_accounts={options.accounts + SPARE_ACCOUNT_COUNT}", f"max_packed_holds={packed_count}",
             f"max_card_records={record_count + 1_000_000}", f"id_retention_s={ID_RETENTION_S}", "max_holds=1",
-            "segment_count=32", "snapshot_mib_per_s=4096", "thread_mode=compact", *options.set,
+            "segment_count=32", "snapshot_mib_per_s=4096", *options.set,
         ]
-        subprocess.run([FLATLOG, "init", f"--directory={options.directory}", "--replicas=1", "--base-port=0",
-                        *(f"--set={each}" for each in settings)], check=True, stdout=subprocess.DEVNULL)
-        self.run_command("format", "--replica=1")
+        subprocess.run([FLATLOG, "init", f"--directory={options.directory}", f"--replicas={options.replicas}",
+                        "--base-port=0", *(f"--set={each}" for each in settings)], check=True, capture_output=True)
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(lambda option: self.run_command("format", option), self.replica_options))
         self.start_time_path.write_text(str(int(time.time())))
 
     def run_command(self, *arguments: str) -> str:
         return subprocess.check_output([FLATLOG, *arguments, self.config_option], text=True)
 
-    def make_benchmark_command(self, name: str) -> list[str]:
+    def make_benchmark_command(self, *arguments: str) -> list[str]:
         options = self.options
         return [
             str(BENCHMARK), self.config_option, f"--ids={options.ids}", f"--accounts={options.accounts}",
             f"--holds={options.holds}", f"--rate={options.rate}", f"--pairs={options.rate * options.duration_s // 2}",
-            f"--start-time-s={self.start_time_path.read_text()}", name,
+            f"--start-time-s={self.start_time_path.read_text()}", *arguments,
         ]
 
     def read_status(self) -> Any:
@@ -76,48 +80,70 @@ class Replica:
         with print_duration(name):
             self.run_command("admin", "snapshot", f"--timeout-ms={TIMEOUT_S * 1000}")
 
+    def count_serving_replicas(self) -> int:
+        status = self.read_status()
+        return sum(bool(each.get("applied_index")) for each in status["replicas"]) if status.get("leader_id") else 0
+
     @contextmanager
-    def serve_requests(self, name: str, command: list[str] | None = None) -> Iterator[None]:
-        """Prints the time until the replica serves, and kills it at the end."""
-        command = command or [str(FLATLOG), "serve", "--replica=1", self.config_option]
-        log_path = self.options.directory / f"{name}.log"
-        with log_path.open("w") as log, subprocess.Popen(command, stderr=log) as process:
-            try:
-                with print_duration(name):
-                    deadline_s = time.monotonic() + TIMEOUT_S
-                    while not self.read_status().get("leader_id"):
-                        if process.poll() is not None or time.monotonic() > deadline_s:
-                            raise SystemExit(f"the replica did not start; see {log.name}")
-                        time.sleep(0.1)
-                yield
-                self.print_status(process.pid)
-            finally:
-                process.kill()
+    def serve_requests(self, name: str) -> Iterator[None]:
+        """Prints the time until all replicas serve, and kills them at the end."""
+        with ExitStack() as stack, (self.options.directory / f"{name}.log").open("w") as log:
+            processes = []
+            with print_duration(name):
+                for option in self.replica_options:
+                    command = [str(FLATLOG), "serve", option, self.config_option]
+                    if name == "fill":
+                        command = self.make_benchmark_command(option, "serve-filled")
+                    processes.append(stack.enter_context(subprocess.Popen(command, stderr=log)))
+                    stack.callback(processes[-1].kill)
+                deadline_s = time.monotonic() + TIMEOUT_S
+                while self.count_serving_replicas() < len(processes):
+                    if any(process.poll() is not None for process in processes) or time.monotonic() > deadline_s:
+                        raise SystemExit(f"a replica did not start; see {log.name}")
+                    time.sleep(0.1)
+            yield
+            self.print_status(processes[0].pid)
+
+    def run_workload(self, path: Path) -> None:
+        command = [str(FLATLOG), "bench", "--json", f"--workload={path}", self.config_option]
+        report = json.loads(subprocess.check_output(command))
+        keys = ("verified", "miss_count", "snapshot_count", "host_steal_ms")
+        values = {key: value for key, value in report.items() if key in keys or key.startswith("hot_")}
+        for part in ("during_snapshot", "outside_events"):
+            values[part] = {key: report[part][key] for key in ("request_count", "commit_us", "client_us")}
+        print(json.dumps(values, separators=(",", ":")), flush=True)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--directory", type=Path, required=True)
+    parser.add_argument("--replicas", type=int, default=1)
     parser.add_argument("--holds", type=int, default=100_000_000)
     parser.add_argument("--accounts", type=int, default=30_000_000)
     parser.add_argument("--ids", choices=("derived", "time-ordered", "arbitrary"), default="derived")
     parser.add_argument("--rate", type=int, default=300_000)
     parser.add_argument("--duration-s", type=int, default=60)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="passed to `flatlog init`")
-    parser.add_argument("stages", nargs="+", choices=("fill", "run"))
-    replica = Replica(options := parser.parse_args())
+    parser.add_argument("--workload", type=Path, action="append", default=[], help="for `bench`; may be repeated")
+    parser.add_argument("stages", nargs="+", choices=("fill", "bench", "run"))
+    cluster = Cluster(options := parser.parse_args())
     if "fill" in options.stages:
-        replica.create_files()
-        with replica.serve_requests("fill", replica.make_benchmark_command("serve-filled")):
-            replica.save_snapshot("idle_save")
+        cluster.create_files()
+        with cluster.serve_requests("fill"):
+            cluster.save_snapshot("idle_save")
+    if "bench" in options.stages:
+        with cluster.serve_requests("start"):
+            cluster.save_snapshot("idle_save")  # Allocates the second file.
+            for path in options.workload:
+                cluster.run_workload(path)
     if "run" in options.stages:
-        with replica.serve_requests("start"), subprocess.Popen(replica.make_benchmark_command("load")) as load:
+        with cluster.serve_requests("start"), subprocess.Popen(cluster.make_benchmark_command("load")) as load:
             time.sleep(options.duration_s / 6)
-            replica.save_snapshot("save_under_load")
+            cluster.save_snapshot("save_under_load")
             if load.wait() != 0:
                 raise SystemExit("the load failed")
-        with replica.serve_requests("restart"):
-            subprocess.run(replica.make_benchmark_command("verify"), check=True)
+        with cluster.serve_requests("restart"):
+            subprocess.run(cluster.make_benchmark_command("verify"), check=True)
 
 
 if __name__ == "__main__":

@@ -161,8 +161,8 @@ void RunStatistics::record_event_sample(const Sample& sample, const ClusterEvent
   const bool has_rollover = is_near_rollover(events, sample.due_time_ns);
   const bool has_snapshot = is_during_snapshot(events, sample.due_time_ns);
   if (has_rollover) near_rollover_.record_duration(sample.get_latency_ns());
-  if (has_snapshot) during_snapshot_.record_duration(sample.get_latency_ns());
-  if (!has_rollover && !has_snapshot) outside_events_.record_duration(sample.get_latency_ns());
+  if (has_snapshot) during_snapshot_.record_sample(sample);
+  if (!has_rollover && !has_snapshot) outside_events_.record_sample(sample);
 }
 
 Interval RunStatistics::get_window(std::size_t window_index, Nanoseconds window_ns) const {
@@ -252,8 +252,8 @@ Json RunStatistics::format_report(const ClusterEvents& events, const CounterHist
   report["outside_faults"] = outside_faults_.format_report();
   report["first_after_reconnect"] = format_latencies(first_after_reconnect_);
   report["near_rollover"] = format_latencies(near_rollover_);
-  report["during_snapshot"] = format_latencies(during_snapshot_);
-  report["outside_events"] = format_latencies(outside_events_);
+  report["during_snapshot"] = during_snapshot_.format_report();
+  report["outside_events"] = outside_events_.format_report();
   report["slowest"] = stages_.format_report();
   report["phases"] = std::move(phases);
   report["faults"] = format_faults(events, counters);

@@ -72,8 +72,8 @@ class RunStatistics {
   RequestStatistics outside_faults_;
   Histogram first_after_reconnect_;
   Histogram near_rollover_;
-  Histogram during_snapshot_;
-  Histogram outside_events_;
+  RequestStatistics during_snapshot_;
+  RequestStatistics outside_events_;
   std::vector<RequestStatistics> seconds_;
   std::vector<TimelineWindow> timeline_;
   std::vector<Json> closed_seconds_;

@@ -9,6 +9,7 @@
 #include "flatlog/client.h"
 #include "flatlog/server.h"
 #include "hold_population.h"
+#include "os/cpu_set.h"
 
 namespace flatlog::ledger {
 namespace {
@@ -19,6 +20,7 @@ constexpr std::size_t kThreadCount = 8;
 
 struct Options {
   std::filesystem::path config_path;
+  std::uint32_t replica_id = 1;
   IdKind id_kind = IdKind::kDerived;
   std::uint64_t account_count = 0;
   std::uint64_t hold_count = 0;
@@ -38,17 +40,20 @@ class Benchmark {
     CHECK_LE(options.pair_count, options.hold_count);
   }
 
-  // Runs replica 1, whose state starts full. Sending the commands through the log would take several times as long.
+  // Runs a replica whose state starts full. Sending the commands through the log would take several times as long.
   void serve_filled_state() const {
     StateMachineType type = get_ledger_type();
     type.create = [this](const StateMachineOptions& options, std::pmr::memory_resource& memory) {
       std::unique_ptr<StateMachine> machine = get_ledger_type().create(options, memory);
       machine->apply_version(get_ledger_type().max_version);
       machine->apply_settings(machine->get_local_settings());
-      fill_state(*machine);
+      std::async(std::launch::async, [&] {
+        set_thread_affinity(find_selectable_cpus());  // The replicas of a host share few background CPUs.
+        fill_state(*machine);
+      }).get();
       return machine;
     };
-    run_server(options_.config_path, 1, type);
+    run_server(options_.config_path, options_.replica_id, type);
   }
 
   // Latency counts from the time at which a command was due.
@@ -257,6 +262,7 @@ int main(int argument_count, char** arguments) {
   flatlog::ledger::Options options;
   CLI::App app("Fill, load or verify a replica with many open card holds");
   app.add_option("--config", options.config_path)->required();
+  app.add_option("--replica", options.replica_id, "For serve-filled");
   flatlog::ledger::add_id_kind_option(app, options.id_kind);
   app.add_option("--accounts", options.account_count)->required()->check(CLI::PositiveNumber);
   app.add_option("--holds", options.hold_count)->required()->check(CLI::Range(1U, 4'290'000'000U));

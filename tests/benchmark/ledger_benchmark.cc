@@ -60,7 +60,8 @@ class Benchmark {
   explicit Benchmark(const Options& options)
       : options_(options),
         holds_(options.hold_count, options.account_count,
-               options.uses_version_2 ? IdKind::kTimeOrdered : options.id_kind, kStartTimeNs) {
+               options.uses_version_2 ? IdKind::kTimeOrdered : options.id_kind, kStartTimeNs),
+        id_times_ns_(options.uses_version_2 ? options.hold_count : 0) {
     const std::uint64_t id_count = (options.retention_s + 1) * 300'000;
     const bool is_packed = !options.uses_version_2 && options.id_kind != IdKind::kArbitrary;
     // The holds of full partitions take records.
@@ -123,16 +124,22 @@ class Benchmark {
 
   static Command pad_request(const Request& request) { return load_extended_struct<Command>(get_bytes(request)); }
 
+  [[nodiscard]] HoldId get_version_2_id(const card::Request& request, std::uint64_t number) const {
+    return make_time_ordered_id(id_times_ns_[number], request.hold_id.low);
+  }
+
   Command open_hold(std::uint64_t number) {
     const card::Request hold = holds_.make_hold(number);
     if (!options_.uses_version_2) return encode_message(hold);
-    return pad_request(make_hold(hold.hold_id, hold.account_id, hold.amount, hold.timeout_s * 1000));
+    // An id must be later than the forgotten ones of its source.
+    id_times_ns_[number] = ++last_id_time_ns_;
+    return pad_request(make_hold(get_version_2_id(hold, number), hold.account_id, hold.amount, hold.timeout_s * 1000));
   }
 
   Command capture_hold(std::uint64_t number) {
     const card::Request capture = holds_.make_capture(number);
     if (!options_.uses_version_2) return encode_message(capture);
-    return pad_request(make_settle(capture.hold_id, capture.account_id, capture.amount));
+    return pad_request(make_settle(get_version_2_id(capture, number), capture.account_id, capture.amount));
   }
 
   Command encode_message(card::Request request) {
@@ -178,6 +185,8 @@ class Benchmark {
 
   Options options_;
   HoldPopulation holds_;
+  std::vector<Nanoseconds> id_times_ns_;  // Of the version 2 holds.
+  Nanoseconds last_id_time_ns_ = kStartTimeNs;
   Arena arena_;
   std::unique_ptr<StateMachine> machine_;
   CommandContext context_{.timestamp_ns = kStartTimeNs};
@@ -199,7 +208,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--retention-s", options.retention_s, "For how long ids are remembered")->check(CLI::PositiveNumber);
   app.add_option("--commands", options.command_count)->check(CLI::Range(2, 2'000'000'000));
   app.add_option("--group-size", options.group_size, "Commands per prefetch")->check(CLI::Range(1, 64));
-  app.add_option("--fill-percent", options.fill_percent, "Of max_card_records")->check(CLI::Range(1, 99));
+  app.add_option("--fill-percent", options.fill_percent, "Of the card tables")->check(CLI::Range(1, 99));
   CLI11_PARSE(app, argument_count, arguments);
   flatlog::ledger::Benchmark(options).run_phases();
 }
