@@ -9,6 +9,7 @@
 #include <map>
 #include <memory>
 #include <memory_resource>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -107,6 +108,14 @@ class StateMachine {
   // Sets the version that all later calls must follow, within the type's range. Called before the first
   // apply_settings, at the log entry that raises the version, and before load_snapshot. It may skip versions.
   virtual void apply_version(StateMachineVersion /*version*/) {}
+
+  // For a state machine that compares times in commands with log time, which can be far behind the wall clocks after an
+  // outage or a restore. Returns the last value of apply_wall_clock_lag, 0 at first, or nullopt to receive none.
+  [[nodiscard]] virtual std::optional<Nanoseconds> get_wall_clock_lag() const { return std::nullopt; }
+
+  // Called at the entry that states a majority's wall clocks minus log time. The leader appends one when that differs
+  // from get_wall_clock_lag by 30 s. The wall clocks may be wrong, so the value can also fall. Save it in snapshots.
+  virtual void apply_wall_clock_lag(Nanoseconds /*lag_ns*/) {}
 
   // Returns the used amount of each capacity, for metrics.
   [[nodiscard]] virtual std::array<std::uint64_t, 6> get_occupancy() const { return {}; }

@@ -54,7 +54,8 @@ const char* explain_card_decline(ledger::ResultCode code) {
     case kIdTooOld:
       return "the origin time is too long ago; `flatlog tail --results` shows whether an earlier attempt was applied";
     case kIdTooNew:
-      return "the origin time is over 60 s ahead of log time; use seconds since the Unix epoch, and check the clocks";
+      return "the origin time is over 60 s ahead of the replicas' clocks; use seconds since the Unix epoch, and check "
+             "the clocks";
     case kIdsFull:
     case kBatchesFull:
     case kHoldsFull:

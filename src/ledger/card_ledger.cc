@@ -77,7 +77,7 @@ HoldResult CardLedger::get_hold(const Request& query) const {
 }
 
 OutcomeResult CardLedger::get_outcome(const Request& query) const {
-  if (query.origin_time_s < window_start_s_) return {.code = kIdTooOld};
+  if (window_.is_too_old(query.origin_time_s, get_time())) return {.code = kIdTooOld};
   const RowAddress address = table_.find_row(make_outcome_key(query.origin_time_s, query.id));
   if (address == kNoRow) return {.code = query.origin_time_s < unrecorded_end_s_ ? kIdsFull : kUnknownMessage};
   const auto outcome = table_.get_row<OutcomeRow>(address);
@@ -101,7 +101,7 @@ BatchResult CardLedger::get_batch(const Request& query) const {
 Nanoseconds CardLedger::get_next_deadline() const {
   std::int64_t deadline_s = get_earliest_deadline_s();
   if (table_.get_outcome_count() != 0) {
-    const std::int64_t window_end_s = table_.get_first_origin_time_s() + settings_.id_retention_s + 1;
+    const std::int64_t window_end_s = window_.get_removal_time_s(table_.get_first_origin_time_s(), get_time());
     deadline_s = std::min(deadline_s, window_end_s + kIdleRemovalDelayS);
   }
   return deadline_s == CardTable::kNoDeadlineS ? kNoDeadline : deadline_s * kSecond;
@@ -133,7 +133,7 @@ void CardLedger::expire_rows() {
     packed_.remove_row(address);
     release_expired_hold(hold);
   } else if (const std::uint32_t origin_time_s = packed_.get_marker(address).origin_time_s;
-             origin_time_s < std::max(window_start_s_, get_now_s() - settings_.id_retention_s)) {
+             origin_time_s < std::max(window_.get_start_s(), get_now_s() - settings_.id_retention_s)) {
     packed_.remove_row(address);
   } else {
     packed_.change_row(address, packed_.get_value(address), get_marker_deadline_s(origin_time_s), get_now_s());
@@ -146,8 +146,8 @@ void CardLedger::release_expired_hold(const HoldRow& hold) {
 }
 
 [[gnu::flatten]] void CardLedger::remove_outcomes() {
-  for (std::size_t count = 0; count < kMaxOutcomeRemovalsPerEntry && table_.get_first_origin_time_s() < window_start_s_;
-       ++count) {
+  for (std::size_t count = 0; count < kMaxOutcomeRemovalsPerEntry && may_remove_first_outcome(); ++count) {
+    window_.record_removal(table_.get_first_origin_time_s(), get_time());
     table_.remove_first_outcome();
   }
 }
@@ -163,17 +163,15 @@ HoldRecord CardLedger::make_hold_record(const HoldRow& hold) const {
 
 void CardLedger::save_snapshot(SnapshotView& view, SnapshotOutput& output, const CardTable::SavedLayout& layout,
                                HeldSum& held_sum) const {
-  write_integer(output, static_cast<std::uint64_t>(view.read_value(window_start_s_)));
+  view.read_value(window_).save_snapshot(output);
   write_integer(output, static_cast<std::uint64_t>(view.read_value(unrecorded_end_s_)));
   table_.save_snapshot(view, output, layout, held_sum);
   packed_.save_snapshot(view, output, held_sum);
 }
 
 void CardLedger::load_snapshot(SnapshotInput& input, HeldSum& held_sum) {
-  window_start_s_ =
-      static_cast<std::int64_t>(read_integer(input, "window_start_s", static_cast<std::uint64_t>(get_now_s())));
-  unrecorded_end_s_ = static_cast<std::int64_t>(
-      read_integer(input, "unrecorded_end_s", static_cast<std::uint64_t>(get_now_s() + kMaxClockLeadS + 1)));
+  window_.load_snapshot(input, get_time());
+  unrecorded_end_s_ = static_cast<std::int64_t>(read_integer(input, "unrecorded_end_s", IdWindow::kMaxTimeS + 1));
   table_.load_snapshot(input, settings_.max_card_records, accounts_.get_account_count(), held_sum);
   packed_.load_snapshot(input, get_now_s(), accounts_.get_account_count(), held_sum);
 }

@@ -8,6 +8,7 @@
 #include "ledger/card_prefetcher.h"
 #include "ledger/card_table.h"
 #include "ledger/hold_table.h"
+#include "ledger/id_window.h"
 #include "ledger/packed_table.h"
 #include "ledger/settings.h"
 
@@ -36,7 +37,7 @@ class CardLedger {
         expiry_observer_(expiry_observer),
         table_(local_settings.max_card_records, tables),
         packed_(local_settings.max_packed_holds, tables) {
-    tables.add_value(window_start_s_);
+    tables.add_value(window_);
     tables.add_value(unrecorded_end_s_);
   }
 
@@ -51,9 +52,11 @@ class CardLedger {
   void advance_time() {
     const std::int64_t now_s = get_now_s();
     if (get_earliest_deadline_s() <= now_s) expire_rows();
-    window_start_s_ = std::max(window_start_s_, now_s - settings_.id_retention_s);
-    if (table_.get_first_origin_time_s() < window_start_s_) remove_outcomes();
+    window_.advance_time(get_time());
+    if (may_remove_first_outcome()) remove_outcomes();
   }
+  [[nodiscard]] std::int64_t get_lag_s() const { return window_.get_lag_s(); }
+  void set_lag_s(std::int64_t lag_s) { window_.set_lag_s(lag_s); }
   [[nodiscard]] Nanoseconds get_next_deadline() const;
   void prefetch_commands(std::span<const Bytes> commands) const;
 
@@ -65,7 +68,8 @@ class CardLedger {
                      HeldSum& held_sum) const;
   void load_snapshot(SnapshotInput& input, HeldSum& held_sum);
   void clear_state() {
-    window_start_s_ = unrecorded_end_s_ = 0;
+    window_ = {};
+    unrecorded_end_s_ = 0;
     table_.clear_rows();
     packed_.clear_rows();
   }
@@ -163,6 +167,10 @@ class CardLedger {
   void remove_outcomes();
 
   [[nodiscard]] std::int64_t get_now_s() const { return now_ns_ / kSecond; }
+  [[nodiscard]] IdWindow::Time get_time() const { return {get_now_s(), settings_.id_retention_s}; }
+  [[nodiscard]] bool may_remove_first_outcome() const {
+    return table_.get_outcome_count() != 0 && window_.may_remove_outcome(table_.get_first_origin_time_s(), get_time());
+  }
   // Returns CardTable::kNoDeadlineS if there is no hold, batch or marker.
   [[nodiscard]] std::int64_t get_earliest_deadline_s() const {
     const std::int64_t deadline_s = table_.get_earliest_deadline_s();
@@ -195,7 +203,7 @@ class CardLedger {
   const ExpiryObserver& expiry_observer_;
   CardTable table_;
   PackedTable packed_;
-  std::int64_t window_start_s_ = 0;    // The lowest origin time that is accepted.
+  IdWindow window_;
   std::int64_t unrecorded_end_s_ = 0;  // Above the origin time of every message that was applied without an outcome.
   mutable CardPrefetcher prefetcher_;
 };

@@ -91,9 +91,10 @@ void CardLedger::apply_message(const Request& request, Index index, ResultBuffer
   const bool hold_was_open = message.hold.is_open();
   const bool is_row = request.has_flag(kBatch);
   Decision result;
-  if (request.origin_time_s < (is_row ? get_now_s() - kBatchRetentionS : window_start_s_)) {
+  if (is_row ? request.origin_time_s < get_now_s() - kBatchRetentionS
+             : window_.is_too_old(request.origin_time_s, get_time())) {
     result.code = kIdTooOld;
-  } else if (request.origin_time_s > get_now_s() + kMaxClockLeadS) {
+  } else if (is_row && window_.is_too_new(request.origin_time_s, get_time())) {
     result.code = kIdTooNew;
   } else {
     result = is_row ? apply_batch_row(message) : apply_online_message(message);
@@ -110,6 +111,8 @@ CardLedger::Decision CardLedger::apply_online_message(Message& message) {
     const PackedAddress marker_address = packed_.find_marker(make_marker(message.hold.packed_key, request));
     if (marker_address != kNoPackedRow) return apply_marker_repeat(message, marker_address);
   }
+  // Only now, because the message may have been applied before the wall clocks stepped back.
+  if (window_.is_too_new(request.origin_time_s, get_time())) return {.code = kIdTooNew};
 
   const bool is_reversal = request.has_flag(kReverse);
   if (is_reversal ? get_free_count() == 0 : is_request_for_funds(request) && get_free_count() <= get_reserve_count()) {

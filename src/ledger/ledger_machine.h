@@ -37,6 +37,12 @@ class Ledger final : public TableStateMachine {
   [[nodiscard]] StateMachineSettings get_local_settings() const override { return local_settings_; }
   void apply_settings(const StateMachineSettings& settings) override;
   void apply_version(StateMachineVersion version) override;
+  [[nodiscard]] std::optional<Nanoseconds> get_wall_clock_lag() const override {
+    return version_ >= 3 ? std::optional(cards_.get_lag_s() * kSecond) : std::nullopt;
+  }
+  void apply_wall_clock_lag(Nanoseconds lag_ns) override {
+    if (version_ >= 3) cards_.set_lag_s(lag_ns / kSecond);
+  }
   [[nodiscard]] std::array<std::uint64_t, 6> get_occupancy() const override;
   [[nodiscard]] std::uint64_t get_extra_occupancy() const override { return cards_.get_packed_count(); }
 

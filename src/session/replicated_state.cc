@@ -5,6 +5,7 @@
 #include <exception>
 
 #include "base/bytes.h"
+#include "protocol/lag_record.h"
 #include "protocol/state_machine_id.h"
 #include "session/checksum_output.h"
 #include "session/parallel_input.h"
@@ -115,6 +116,7 @@ inline void ReplicatedState::begin_entry(const EntryHeader& header) {
       if (const auto record = decode_incarnation_record(header))
         extension_.incarnations.store_record(*record, membership_);
       operator_records_.apply_no_op(header, membership_);
+      if (const auto lag_ns = decode_lag_record(header)) state_machine_->apply_wall_clock_lag(*lag_ns);
       check_results(header);
       break;
     case EntryType::kCheckpoint:

@@ -72,6 +72,7 @@ std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index, I
   now_ns_ = now_ns;
   confirmed_index_ = confirmed_index;
   durable_index_ = durable_index;
+  if (overload_term_ == 0) update_wall_clock_lag();  // So that it precedes the first command.
   std::size_t request_count = 0;
   for (RecordQueue* queue : queues_) {
     for (std::size_t round = 0; round < groups_per_channel_; ++round) {

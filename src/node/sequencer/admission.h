@@ -82,6 +82,8 @@ class Admission {
   bool evict_session();
   void refresh_registrations();
   Index close_session(Session& session);
+  // Appends a lag record if one is due.
+  void update_wall_clock_lag();
   void expire_sessions();
   void advance_log_time();
   // Appends the no-op that the first deferred query needs, or refuses that query if no entry fits.
@@ -126,6 +128,7 @@ class Admission {
   } registrations_;
   EntryId settings_id_;         // Of the last settings entry appended, without its checksum.
   EntryId operator_record_id_;  // The same for the last drain or revocation record.
+  EntryId lag_record_id_;       // And for the last lag record.
   Index timer_last_index_ = 0;
   TimerPacer timer_pacer_;
   std::size_t expiry_cursor_ = 0;

@@ -1,6 +1,7 @@
 // The entries that a leader appends without a request.
 #include "node/control/observer_monitor.h"
 #include "node/sequencer/admission.h"
+#include "protocol/lag_record.h"
 
 namespace flatlog {
 
@@ -13,6 +14,7 @@ void Admission::run_timers() {
   if (!is_serving()) return;
   check_session_counter();                         // So that a registration finds a recent poll.
   if (check_space(0, 0) != Reason::kNone) return;  // The followers' reserve is for elections too.
+  update_wall_clock_lag();
   expire_sessions();
   advance_log_time();
 }
@@ -37,6 +39,17 @@ void Admission::update_settings() {
     settings = limits ? limit_settings(settings, current, *limits) : current;
   }
   if (settings != current) settings_id_ = {raft_.append_entry(EntryType::kSettings, view_bytes(settings)), term};
+}
+
+void Admission::update_wall_clock_lag() {
+  constexpr Nanoseconds kMinChangeNs = 30 * kSecond;
+  const Term term = raft_.get_vote_state().term;
+  if (!is_serving() || (lag_record_id_.term == term && lag_record_id_.index > state_.get_applied_id().index)) return;
+  const std::optional<Nanoseconds> logged_ns = state_.get_state_machine().get_wall_clock_lag();
+  const std::optional<Nanoseconds> lag_ns = logged_ns ? raft_.find_wall_clock_lag_ns() : std::nullopt;
+  if (!logged_ns || !lag_ns || std::abs(*lag_ns - *logged_ns) < kMinChangeNs || check_space(0, 0) != Reason::kNone)
+    return;
+  lag_record_id_ = {raft_.append_entry(encode_lag_record(*lag_ns < kMinChangeNs ? 0 : *lag_ns), {}), term};
 }
 
 // Visits the whole table about eight times per timeout.

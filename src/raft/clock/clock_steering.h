@@ -24,6 +24,11 @@ class ClockSteering {
   // Steps log time forward to a majority's wall clocks, or slows it until they reach it. A cancellation only ends such
   // a slowdown. kChangeInProgress means that the request must be repeated, at the leader of the next term if needed.
   Reason adopt_wall_clocks(bool is_cancellation);
+  // Returns how far log time is behind the wall clocks of a majority. Nullopt if too few have reported.
+  [[nodiscard]] std::optional<Nanoseconds> find_lag_ns() const {
+    const std::optional<Nanoseconds> error_ns = find_error_ns(/*continues_slowdown=*/true);
+    return error_ns ? std::optional(std::max<Nanoseconds>(*error_ns, 0)) : std::nullopt;
+  }
   // Unless it is 0, the leader must campaign again, and start the next term with this slowdown.
   [[nodiscard]] Nanoseconds get_requested_slowdown_ns() const { return requested_slowdown_ns_; }
 
