@@ -52,8 +52,8 @@ For an index, compare-and-swap insertion could not detect a duplicate key in one
 bucket range, one thread fills each range with the ordinary code, and the few probes that would leave a range are inserted afterwards.
 
 Reading once means that a corrupt snapshot is found after part of it was loaded. The built-in state machines can be loaded again after that.
-Embedded ones never promised it, so their snapshots are still verified first. A download is still read back before its publication, because a failure
-after the log was replaced stops the node.
+Embedded ones never promised it, so their snapshots are still verified first. A rebuild loads its download before it publishes it, and resets the state if a chunk is
+corrupt. A node that has an older state could not return to that, so it still reads the download back first.
 
 Saving at SIGTERM was not built: it would delay each stop by a save, and `admin snapshot` gives the same restart while the node still serves.
 

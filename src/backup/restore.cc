@@ -2,6 +2,7 @@
 #include <fmt/chrono.h>
 
 #include "backup/archive_replay.h"
+#include "backup/background_output.h"
 #include "base/parallel.h"
 #include "config/config_file.h"
 #include "flatlog/backup.h"
@@ -109,7 +110,12 @@ RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions&
   result.first_new_index = compute_restored_first_index(result.last_index + 1, config.cluster_id);
   state.skip_to_index(result.first_new_index);
   state.replace_membership(config.get_founding_membership());
-  const InitialSnapshot snapshot{state.get_applied_id(), [&](SnapshotOutput& output) { state.save_snapshot(output); }};
+  const auto write_content = [&](SnapshotOutput& output) {
+    BackgroundOutput background_output(output);
+    state.save_snapshot(background_output);
+    background_output.flush_bytes();
+  };
+  const InitialSnapshot snapshot{state.get_applied_id(), write_content};
   const auto run_task = [&](std::size_t number) {
     if (number < ids.size()) return format_replica(config, ids[number], snapshot);
     result.state_checksum = state.compute_unskipped_checksum(result.last_index);

@@ -140,6 +140,7 @@ struct FetchChannel {
     kIdle,
     kRequested,  // By the fetcher, after it set install_term and install_id.
     kGranted,    // The sequencer leaves the serving state alone until kLoaded.
+    kAbandoned,  // The serving state is as before the grant. The sequencer then sets kIdle.
     kLoaded,     // The sequencer switches the log to the snapshot, and then sets kIdle.
   };
 

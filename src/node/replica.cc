@@ -95,7 +95,8 @@ struct Replica::Parts final : StatusSource {
         fetch_channel(environment.arena, config.queue_size_bytes),
         snapshotter(view, serving_source ? static_cast<SnapshotSource&>(*serving_source) : *background_source,
                     code_tracker),
-        fetch_receiver(view, fetch_channel, snapshotter, serving_state),
+        fetch_receiver(view, fetch_channel, snapshotter, serving_state,
+                       !environment.is_embedded && serving_state.has_tables()),
         fetcher(view, fetch_receiver, environment.load_changed_config, &code_tracker),
         stream_server(view, fetcher.get_offers()),
         clients(view, *this, environment.client_agent_count, random(), environment.arena) {

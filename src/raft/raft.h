@@ -96,8 +96,9 @@ class Raft {
   }
   // Appends committed entries from any node whose durable term is `term`.
   InputStatus handle_committed_entries(Term term, Bytes entries);
-  // kDone freezes the log until finish_install. kRejected means that the log has reached the snapshot.
+  // kDone freezes the log until one of the next two. kRejected means that the log has reached the snapshot.
   InputStatus begin_install(Term term, const EntryId& last_id);
+  void abandon_install() { context_.is_installing = false; }
   // Precondition: the whole log is durable.
   void finish_install(const SnapshotBase& base) { std::get<Follower>(role_).finish_install(base); }
   // True once a leader has shown that the cluster does not need this replica's read-only directory.

@@ -157,6 +157,8 @@ class SnapshotReader : public SnapshotInput {
 struct VerifyOptions {
   PaceCallback pace;         // Optional.
   bool reads_ahead = false;  // As after SnapshotReader::enable_read_ahead.
+  // Optional. It reads the content, which is verified meanwhile.
+  std::function<void(SnapshotReader&)> handle_content = nullptr;
 };
 
 // Writes to the slot that does not hold the newest snapshot. Destroying it unpublished abandons it, which is also how

@@ -45,6 +45,19 @@ Stage FetchReceiver::exchange_stage(Stage stage) {
   return channel_.install_stage;
 }
 
+bool FetchReceiver::verify_download(const SnapshotWriter& writer, std::uint64_t size_bytes, bool loads_state) {
+  ProgressLog progress = create_progress_log(replica_, "reads its downloaded snapshot back", size_bytes);
+  VerifyOptions options{std::bind_front(&ProgressLog::add_bytes, &progress), /*reads_ahead=*/true};
+  const std::function<void()> reset_state = loads_state ? serving_state_.prepare_reset() : [] {};
+  if (loads_state)
+    options.handle_content = [this](SnapshotReader& reader) { load_state(replica_, reader, serving_state_); };
+  const std::string damage = writer.find_external_damage(options);
+  if (damage.empty()) return true;
+  log_message(LogLevel::kWarning, "replica {} discards its downloaded snapshot: {}", replica_.id, damage);
+  reset_state();
+  return false;
+}
+
 bool FetchReceiver::install_snapshot(Term term, const SnapshotReader& source,
                                      const std::function<void(SnapshotOutput&)>& download) {
   const SnapshotInfo& info = source.get_info();
@@ -55,28 +68,30 @@ bool FetchReceiver::install_snapshot(Term term, const SnapshotReader& source,
   {
     const Snapshotter::WriterLock lock(snapshotter_);
     ProgressLog progress = create_progress_log(replica_, "downloads a snapshot", info.size_bytes);
-    const auto record_progress = std::bind_front(&ProgressLog::add_bytes, &progress);
-    const std::unique_ptr<SnapshotWriter> writer = store.create_writer(record_progress);
+    const std::unique_ptr<SnapshotWriter> writer =
+        store.create_writer(std::bind_front(&ProgressLog::add_bytes, &progress));
     writer->write_term_starts(term_starts);
     writer->write_code_history(snapshotter_.get_code_tracker().read_history(source));
     download(*writer);
     const SnapshotInfo stored = writer->finish_content(info.last_id);
     if (stored.size_bytes != info.size_bytes || stored.checksum != info.checksum) return false;
     while (replica_.storage.is_read_only()) sleep_poll_interval();
-    progress = create_progress_log(replica_, "reads its downloaded snapshot back", info.size_bytes);
-    if (const std::string damage = writer->find_external_damage({record_progress, /*reads_ahead=*/true});
-        !damage.empty()) {
-      log_message(LogLevel::kWarning, "replica {} discards its downloaded snapshot: {}", replica_.id, damage);
-      return false;
-    }
     channel_.install_term = term;
     channel_.install_id = info.last_id;
     if (exchange_stage(Stage::kRequested) != Stage::kGranted) return true;
+    // Only an empty state can be restored after a failed load.
+    const bool loads_at_once = can_undo_load_ && serving_state_.get_applied_id().index == 0;
+    if (!verify_download(*writer, info.size_bytes, loads_at_once)) {
+      exchange_stage(Stage::kAbandoned);
+      return false;
+    }
     publish_granted_snapshot(*writer);
-    reader = store.open_newest();
+    if (!loads_at_once) reader = store.open_newest();
   }
-  snapshotter_.wait_for_readers();
-  load_state(replica_, *reader, serving_state_);
+  if (reader) {
+    snapshotter_.wait_for_readers();
+    load_state(replica_, *reader, serving_state_);
+  }
   CHECK(serving_state_.get_applied_id() == info.last_id);
   exchange_stage(Stage::kLoaded);
   log_message(LogLevel::kInfo, "replica {} installed a snapshot of {} bytes at index {}", replica_.id, info.size_bytes,

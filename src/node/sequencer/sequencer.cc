@@ -302,6 +302,12 @@ std::size_t Sequencer::advance_install() {
     fetch.install_stage = is_installing_ ? Stage::kGranted : Stage::kIdle;
     return 1;
   }
+  if (stage == Stage::kAbandoned) {
+    raft_.abandon_install();
+    is_installing_ = false;
+    fetch.install_stage = Stage::kIdle;
+    return 1;
+  }
   if (stage != Stage::kLoaded || disk_.durable_index != log_.get_last_index()) return 0;
   // The metadata write also advances the marker, so a disk from before the install is known to be old.
   log_start_index_ = fetch.install_id.index + 1;

@@ -131,8 +131,8 @@ std::string SnapshotSlots::get_path(std::size_t slot) const {
 
 std::string SnapshotSlots::verify_slot(std::size_t slot, const ContentHandler& handle_content) const {
   ProgressLog progress("verifying " + get_path(slot), headers_.at(slot).info.size_bytes);
-  return verify_chunks({slot, headers_.at(slot)}, {std::bind_front(&ProgressLog::add_bytes, &progress), true},
-                       handle_content);
+  return verify_chunks({slot, headers_.at(slot)},
+                       {std::bind_front(&ProgressLog::add_bytes, &progress), true, handle_content});
 }
 
 bool SnapshotSlots::verify_file(std::size_t slot, const PaceCallback& pace) const {
@@ -146,12 +146,11 @@ bool SnapshotSlots::verify_file(std::size_t slot, const PaceCallback& pace) cons
          get_newest_sequence() != newest.header.sequence;
 }
 
-std::string SnapshotSlots::verify_chunks(const SlotContents& contents, const VerifyOptions& options,
-                                         const ContentHandler& handle_content) const {
+std::string SnapshotSlots::verify_chunks(const SlotContents& contents, const VerifyOptions& options) const {
   try {
     ChunkReader reader(*files_.at(contents.slot), get_slot_size_bytes(disk_), contents.header);
     if (options.reads_ahead) reader.enable_read_ahead();
-    if (handle_content) handle_content(reader);
+    if (options.handle_content) options.handle_content(reader);
     reader.verify_chunks(options.pace);
     return {};
   } catch (const SnapshotUnreadable& error) {

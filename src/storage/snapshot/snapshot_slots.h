@@ -88,8 +88,7 @@ class SnapshotSlots final : public SnapshotStore {
   }
   [[nodiscard]] std::size_t get_chunk_size_bytes() const;
   // Returns why the content is unreadable, or an empty string.
-  [[nodiscard]] std::string verify_chunks(const SlotContents& contents, const VerifyOptions& options,
-                                          const ContentHandler& handle_content = {}) const;
+  [[nodiscard]] std::string verify_chunks(const SlotContents& contents, const VerifyOptions& options) const;
   [[nodiscard]] bool is_newest_truncated() const;
   // Reads only the header.
   [[nodiscard]] bool is_newest_overwritten() const;

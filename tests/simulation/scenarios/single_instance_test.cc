@@ -172,6 +172,32 @@ TEST_F(SingleInstanceScenario, RebuildDownloadsWhileItCreatesItsLog) {
   EXPECT_EQ(get_status(3).snapshot_index, index);
 }
 
+TEST_F(SingleInstanceScenario, RebuildUndoesTheLoadOfACorruptDownload) {
+  ClusterOptions options = get_slow_save_options();
+  options.config.catch_up_bytes_per_s = 2 * kMebibyte;  // The download waits for the log.
+  start_cluster(options);
+  commit_commands(100, 1000);
+  const Index index = commit_checkpoint(1);
+  for (const ReplicaId id : {1, 2, 3}) wait_for_snapshot(id, index);
+  reboot_with_disk(3, {});
+  const auto read_download = [&] { return get_node(3).get_disk().copy_image()["snapshot-0"]; };
+  wait_until("the download is stored", [&] {
+    advance_time(100 * kMillisecond);
+    return read_download().size() > 200'000;
+  });
+  advance_time(200 * kMillisecond);
+  ASSERT_EQ(get_status(3).snapshot_index, 0);
+  std::vector<std::byte> content = read_download();
+  content.at(150'000) ^= std::byte{1};
+  get_node(3).get_disk().overwrite_file("snapshot-0", content);
+  const std::uint64_t start_count = get_node(3).get_start_count();
+  converge_cluster();
+  EXPECT_EQ(get_node(3).get_start_count(), start_count);
+  const Index checksum_index = commit_checkpoint(0);
+  for (const ReplicaId id : {1, 3}) wait_for_checksum(id, checksum_index);
+  EXPECT_EQ(get_status(3).state_checksum, get_status(1).state_checksum);
+}
+
 // Its log is full, and it has applied later entries from the ring.
 TEST_F(SingleInstanceScenario, SnapshotAheadOfAFullLogFreesItAndSurvivesACrash) {
   for (const bool crashes : {false, true}) {
