@@ -181,13 +181,17 @@ ResultCode CardLedger::undo_message(Message& message, Amount applied_amount) {
     store_hold(message.hold, row);
     return kOk;
   }
-  // Otherwise an authorizer could spend the amount from the counterparty, and then take it back too, without limit.
+  const Account& account = accounts_.get_account(message.account_slot);
   const Account& counterparty = accounts_.get_account(message.counterparty_slot);
-  if (!message.request.has_flag(kForce) && applied_amount > counterparty.get_funds()) {
-    return kInsufficientFunds;
+  if (!message.request.has_flag(kForce)) {
+    // A fingerprint can collide, so the original may have had other parties.
+    if (account.currency != counterparty.currency && account.currency != 0 && counterparty.currency != 0) {
+      return kCurrencyMismatch;
+    }
+    // Otherwise an authorizer could spend the amount from the counterparty, and then take it back too, without limit.
+    if (applied_amount > counterparty.get_funds()) return kInsufficientFunds;
   }
-  if (applied_amount > counterparty.get_max_debit() ||
-      applied_amount > accounts_.get_account(message.account_slot).get_max_credit()) {
+  if (applied_amount > counterparty.get_max_debit() || applied_amount > account.get_max_credit()) {
     return kBalanceOverflow;
   }
   accounts_.move_funds(message.counterparty_slot, message.account_slot, applied_amount);

@@ -312,6 +312,8 @@ class CardModel(LedgerModel):
         code, amount, original_index, _ = outcome.decision
         if code == Code.OK and message.operation == CardOperation.POST:
             account, counterparty = self.accounts[message.account_id], self.accounts[message.argument]
+            if not message.flags & Flag.FORCE and len({account.currency, counterparty.currency} - {0}) == 2:
+                return Decision(Code.CURRENCY_MISMATCH)
             if not message.flags & Flag.FORCE and amount > max(counterparty.get_available(), 0):
                 return Decision(Code.INSUFFICIENT_FUNDS)
             if not (is_in_range(account, amount) and is_in_range(counterparty, -amount)):

@@ -11,3 +11,9 @@ overdrawn and A had the amount twice. Each repetition doubled it.
 
 The decline records nothing, so the reversal can be repeated, or sent with `force`. The cost: an acquirer whose balance can be negative needs a
 `credit_limit`, or its gateways' reversals get `insufficient_funds`.
+
+**Currencies.** An independent model reviewer found that the chosen rule still allowed more than a `post`. A gateway picks both messages, so a
+fingerprint collision takes about 2^19 tries, and the reversal could then move an amount from an account of one currency to one of another.
+Comparing the request's currency is no fix, because the reversal of a post with currency 0 is valid after a party has got one. So a
+reversal without `force` is declined if the parties have two different currencies other than 0. A collision can still debit a frozen or closed
+account that has the funds, because a true reversal must do so too.

@@ -294,6 +294,9 @@ class CardModel {
       return {.code = code, .flags = kIsRepeat, .applied_amount = code == kOk ? amount : 0, .original_index = index};
     }
     if (code == kOk && request.operation == Operation::kPost) {
+      const std::set<Currency> currencies{0, get_account(request.account_id).currency,
+                                          get_account(request.counterparty_id).currency};
+      if (!request.has_flag(kForce) && currencies.size() == 3) return {.code = kCurrencyMismatch};
       if (!request.has_flag(kForce) && amount != 0 &&
           Integer{amount} > get_account(request.counterparty_id).available) {
         ++rule_counts["reversal without funds"];

@@ -163,6 +163,24 @@ TEST(CardTest, OnlyAForcedReversalOverdrawsTheCounterparty) {
   EXPECT_EQ(ledger.get_account(kAcquirer).available, -1);
 }
 
+// A reversal whose fingerprint collides with that of another post meets the same rule.
+TEST(CardTest, OnlyAForcedReversalMovesFundsBetweenTwoCurrencies) {
+  TestCardLedger ledger;
+  create_accounts(ledger);
+  Request first_post = make_message(Operation::kPost, 1, 0, 100);
+  Request second_post = make_message(Operation::kPost, 2, 0, 10);
+  for (const Request& post : {first_post, second_post}) ASSERT_EQ(ledger.execute_request(post).code, kOk);
+  first_post.flags = second_post.flags = kReverse;
+
+  ledger.execute_request({.operation = Operation::kSetAccount, .account_id = kCard, .currency = 840, .version = 2});
+  EXPECT_EQ(ledger.execute_request(first_post).applied_amount, 100);
+  ledger.execute_request({.operation = Operation::kSetAccount, .account_id = kAcquirer, .currency = 392, .version = 2});
+  EXPECT_EQ(ledger.execute_request(second_post).code, kCurrencyMismatch);
+  EXPECT_EQ(ledger.get_account(kCard).posted, -10);
+  second_post.flags = kReverse | kForce;
+  EXPECT_EQ(ledger.execute_request(second_post).applied_amount, 10);
+}
+
 TEST(CardTest, FullTableStopsNoReversalOrForcedCaptureOfAnOpenHold) {
   TestCardLedger ledger({{"max_card_records", 600}});
   create_accounts(ledger);
