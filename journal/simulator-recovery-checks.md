@@ -56,3 +56,8 @@ took a returned replica for repaired.
 **A false failure.** Seed 3102350 drew its unreachable minority while every node was starting, and so from the three founders. Two of
 them had been removed, and it drew the only voter. The check then required the removed replicas to serve. The wait after the advised
 step now also ends if an unreachable replica leads as the only voter. Drawing from the true membership would change other seeds.
+
+**Two checks that trusted too much.** The recovery checks count no replica that reports `removed` toward a majority, so a false report excused
+a refusal. The History now requires a committed membership without that replica. The check of a loaded snapshot's padding had become an
+8-bit sum, which missed exchanged rows and one corruption in 256. It now compares a 64-bit checksum of the rows and their indexes with
+the one that the apply of the same command gave.

@@ -68,7 +68,7 @@ class FuzzedReplica final : public RaftHost {
   // Returns a frame that a correct peer could send now.
   std::vector<std::byte> create_frame(Bytes& input) const {
     const auto choice = take_value<std::uint8_t>(input);
-    constexpr std::array kTypeNumbers{1, 2, 3, 4, 5, 6, 7, 8, 9, 13, 14, 15, 17, 19, 33, 35, 36, 37};
+    constexpr std::array kTypeNumbers{1, 2, 3, 4, 5, 6, 7, 8, 9, 13, 14, 15, 17, 19, 21, 33, 35, 36, 37};
     const auto type = static_cast<PeerMessageType>(kTypeNumbers.at(choice % kTypeNumbers.size()));
     const Term term = raft_.get_vote_state().term + (choice >= 192 ? 1 : 0);
     const PeerHeader header{.frame = make_frame_header(type, 0),

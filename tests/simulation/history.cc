@@ -163,7 +163,20 @@ void History::record_leader(Term term, ReplicaId replica_id, std::uint64_t proce
                    "two leaders in one term: term={} replicas {} and {}", term, leader->second.first, replica_id);
 }
 
+void History::record_padding(const StateDigest& digest, std::uint64_t padding_checksum) {
+  require_property(padding_checksums_.try_emplace(digest.checksum, padding_checksum).first->second == padding_checksum,
+                   "loaded a corrupt snapshot: command_count={}", digest.command_count);
+}
+
+void History::record_committed_membership(const Membership& membership) {
+  if (membership.get_rank() > committed_membership_.get_rank()) committed_membership_ = membership;
+}
+
 void History::record_status(const ReplicaStatus& status) {
+  // The recovery checks count no such replica toward a majority.
+  require_property(status.wait_reason != WaitReason::kRemoved || committed_membership_.has_removed(status.id) ||
+                       !is_within_fault_bound_,
+                   "replica {} reports a removal that is not committed", status.id);
   commit_index_ = std::max(commit_index_, status.commit_index);
   record_checksum("log", status.applied_index, status.log_checksum);
   record_checksum("result", status.applied_index, status.result_checksum);

@@ -91,6 +91,8 @@ class History {
   // `log_bytes` is the content of a log write that is now durable.
   void record_durable_write(ReplicaId replica_id, Bytes log_bytes);
   void record_apply(const CommandContext& context, Bytes payload, const StateDigest& result);
+  // `padding_checksum` covers the rest of the state that has `digest`. It is the same after an apply and after a load.
+  void record_padding(const StateDigest& digest, std::uint64_t padding_checksum);
   // No membership that commits a command from now on has a smaller majority.
   void set_min_quorum_size(std::size_t quorum_size) { quorum_size_ = quorum_size; }
   void record_log_time(Nanoseconds timestamp_ns);
@@ -105,6 +107,8 @@ class History {
   void record_details(ReplicaId id, const StatusDetails& details);
   // `process_number` counts the replica's starts.
   void record_leader(Term term, ReplicaId replica_id, std::uint64_t process_number);
+  // Call before a replica can learn of its removal from `membership`.
+  void record_committed_membership(const Membership& membership);
   void record_status(const ReplicaStatus& status);
   // For a scenario beyond the fault bound, in which the log is expected to change.
   void exceed_fault_bound() { is_within_fault_bound_ = false; }
@@ -156,6 +160,8 @@ class History {
   Nanoseconds first_log_time_ns_ = 0;
   std::map<Term, std::pair<ReplicaId, std::uint64_t>> leaders_;
   std::map<std::pair<std::string_view, Index>, std::uint64_t> checksums_;
+  std::map<std::uint64_t, std::uint64_t> padding_checksums_;  // By StateDigest::checksum.
+  Membership committed_membership_;                           // The latest.
 };
 
 }  // namespace flatlog

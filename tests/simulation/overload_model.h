@@ -27,6 +27,7 @@ class OverloadModel {
     Nanoseconds round_trip_ns = 100 * kMicrosecond;
     // Added to a write's duration for each square root of its entry count, up to 500, as on a shared disk.
     Nanoseconds write_growth_ns = 0;
+    double max_unanswered_count = INFINITY;  // The sum of the gateways' windows, which limits offered_rate.
     bool follows_interval = true;
     bool is_leader_paused = false;
     bool is_disk_paused = false;
@@ -99,6 +100,8 @@ class OverloadModel {
   // The gateways' rates follow Zipf's law with an exponent of 0.5.
   void submit_requests() {
     due_count_ += 2 * draw_fraction() * conditions.offered_rate * kStepSeconds;
+    due_count_ =
+        std::min(due_count_, conditions.max_unanswered_count - static_cast<double>(input_.size() + count_in_flight()));
     for (; due_count_ >= 1 && !conditions.are_gateways_paused; --due_count_) {
       const double fraction = draw_fraction();
       submit_request(

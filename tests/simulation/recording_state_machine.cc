@@ -1,7 +1,6 @@
 #include "simulation/recording_state_machine.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "flatlog/table.h"
 
@@ -17,13 +16,14 @@ class RecordingStateMachine final : public TableStateMachine {
         padding_(options.at("snapshot_padding_bytes"), get_tables()),
         timer_interval_ns_(static_cast<Nanoseconds>(options.at("timer_interval_ns"))) {
     get_tables().add_value(state_);
+    history_.record_padding(state_.digest, padding_checksum_);
   }
 
   std::size_t apply_command(const CommandContext& context, Bytes command, ResultBuffer result) override {
     require_property(capacity_ > 0 && version_ > 0, "command applied before the settings: index={}", context.index);
     const std::array<std::uint64_t, 4> inputs{state_.digest.checksum, state_.time_checksum, capacity_, version_};
     state_.digest = {state_.digest.command_count + 1, compute_checksum(command, compute_checksum(view_bytes(inputs)))};
-    if (padding_.get_capacity() != 0) ++padding_.edit_row(state_.digest.checksum % padding_.get_capacity());
+    if (padding_.get_capacity() != 0) increment_padding_row(state_.digest.checksum % padding_.get_capacity());
     history_.record_apply(context, command, state_.digest);
     return execute_query({}, result);
   }
@@ -66,9 +66,11 @@ class RecordingStateMachine final : public TableStateMachine {
     input.read_bytes(view_mutable_bytes(state_));
     const std::span<std::uint8_t> padding = padding_.edit_rows(0, padding_.get_capacity());
     input.read_bytes(std::as_writable_bytes(padding));
-    const std::uint8_t sum = std::accumulate(padding.begin(), padding.end(), std::uint8_t{0});
-    require_property(padding.empty() || sum == static_cast<std::uint8_t>(state_.digest.command_count),
-                     "loaded a corrupt snapshot: command_count={}", state_.digest.command_count);
+    padding_checksum_ = 0;
+    for (std::size_t index = 0; index < padding.size(); ++index) {
+      if (padding[index] != 0) padding_checksum_ += compute_row_checksum(index);
+    }
+    history_.record_padding(state_.digest, padding_checksum_);
   }
 
   [[nodiscard]] StateMachineSettings get_local_settings() const override { return {.capacities = {local_capacity_}}; }
@@ -88,9 +90,21 @@ class RecordingStateMachine final : public TableStateMachine {
     std::uint64_t time_checksum = 0;  // Chained over the timestamps of all entries.
   };
 
+  [[nodiscard]] std::uint64_t compute_row_checksum(std::size_t index) const {
+    return padding_[index] * (compute_checksum(view_bytes(index)) | 1);
+  }
+
+  void increment_padding_row(std::size_t index) {
+    padding_checksum_ -= compute_row_checksum(index);
+    ++padding_.edit_row(index);
+    padding_checksum_ += compute_row_checksum(index);
+    history_.record_padding(state_.digest, padding_checksum_);
+  }
+
   History& history_;
   std::uint64_t local_capacity_;
-  Table<std::uint8_t> padding_;  // Each command increments one row.
+  Table<std::uint8_t> padding_;         // Each command increments one row.
+  std::uint64_t padding_checksum_ = 0;  // The sum of compute_row_checksum. It is not saved.
   Nanoseconds timer_interval_ns_;
   std::uint64_t capacity_ = 0;
   StateMachineVersion version_ = 0;

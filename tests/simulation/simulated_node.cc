@@ -77,6 +77,7 @@ struct SimulatedNode::Process {
   std::list<Fiber> fibers;
   Nanoseconds pause_end_ns = 0;
   Nanoseconds next_status_time_ns = 0;
+  std::uint64_t memberships_version = 0;  // Of the last one that the History got.
   bool is_shutting_down = false;
 };
 
@@ -395,6 +396,10 @@ void SimulatedNode::record_status() {
   if (const std::optional<MarkerState> marker = Marker(marker_).load_state()) {
     if (incarnation_id_ != 0 && !is_same_location(incarnation_id_, marker->incarnation_id)) ++move_count_;
     incarnation_id_ = marker->incarnation_id;
+  }
+  const Seqlock<KnownMemberships>& memberships = process_->published.memberships;
+  if (std::exchange(process_->memberships_version, memberships.get_version()) != memberships.get_version()) {
+    history.record_committed_membership(memberships.load().committed);
   }
   if (scheduler_.get_now_ns() < process_->next_status_time_ns) return;
   process_->next_status_time_ns = scheduler_.get_now_ns() + 2 * process_->config.heartbeat_interval_ns;

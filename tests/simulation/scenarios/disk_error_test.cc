@@ -68,6 +68,23 @@ TEST_F(DiskErrorScenario, RunningReplicaTakesUnreadableEntriesFromOthers) {
   EXPECT_EQ(get_node(3).get_start_count(), 1);
 }
 
+// Without a second instance, only the scrub reads the log.
+TEST_F(DiskErrorScenario, RunningReplicaWithOneInstanceReplacesUnreadableEntriesByASnapshot) {
+  ClusterOptions options{.replica_count = 3};
+  options.config.segment_count = 24;
+  options.config.scrub_bytes_per_s = 64 * kKibibyte;
+  start_cluster(options);
+  commit_commands(100, 1000);  // More than the ring holds.
+  converge_cluster();
+  const Index index = get_status(3).durable_index;
+  advance_time(5 * kSecond);
+  ASSERT_LT(get_status(3).snapshot_index, index);
+  fail_reads(3, "segment-");
+  wait_until("a snapshot covers the unreadable entries", [&] { return get_status(3).snapshot_index >= index; });
+  converge_cluster();
+  EXPECT_EQ(get_node(3).get_start_count(), 1);
+}
+
 TEST_F(DiskErrorScenario, ScrubRepairsAllReplicasBeforeTheyRestart) {
   ClusterOptions options{.replica_count = 3};
   options.config.scrub_bytes_per_s = 64 * kKibibyte;

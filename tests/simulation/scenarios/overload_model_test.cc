@@ -374,6 +374,20 @@ TEST(OverloadControllerFewGatewaysTest, BurstOrLongStallIsNotRefused) {
   EXPECT_EQ(model.run_for(kSecond).count_refusals(), 0);
 }
 
+TEST(OverloadControllerFewGatewaysTest, PipeliningWithFullWindowsIsNotRefused) {
+  for (const std::size_t gateway_count : {1, 8, 11}) {
+    for (const std::size_t window_size : {256, 1024, 16'384}) {
+      OverloadModel model(gateway_count);
+      model.conditions = {.offered_rate = kPeakRate / 10, .commit_capacity = kPeakRate / 2};
+      model.run_for(kSecond);
+      model.conditions.offered_rate = 100 * kPeakRate;
+      model.conditions.max_unanswered_count = static_cast<double>(gateway_count * window_size) / 10;
+      EXPECT_EQ(model.run_for(2 * kSecond).count_refusals(), 0)
+          << "gateway_count=" << gateway_count << " window_size=" << window_size;
+    }
+  }
+}
+
 TEST(OverloadControllerFewGatewaysTest, WindowsThatFillSlowlyAreNotRefused) {
   OverloadModel model(2);
   model.conditions = {.offered_rate = kPeakRate / 2, .commit_capacity = kPeakRate};

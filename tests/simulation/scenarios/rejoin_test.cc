@@ -421,6 +421,15 @@ TEST_F(RejoinScenario, ThreeDamagedReplicasLeaveTheClusterUnavailable) {
   EXPECT_EQ(get_status(4).wait_reason, WaitReason::kNoMajority);
 }
 
+TEST_F(RejoinScenario, HistoryDetectsAFalseRemovalAndChangedPadding) {
+  start_cluster();
+  ReplicaStatus status = get_status(2);
+  status.wait_reason = WaitReason::kRemoved;
+  EXPECT_THROW(get_history().record_status(status), Violation);
+  get_history().record_padding({.checksum = 1}, 2);
+  EXPECT_THROW(get_history().record_padding({.checksum = 1}, 3), Violation);
+}
+
 TEST_F(RejoinScenario, HistoryDetectsALossBeyondTheFaultBound) {
   reboot_cluster({2, 3, 4, 5}, {2, 3}, {});
   EXPECT_THAT([&] { commit_commands(1); },

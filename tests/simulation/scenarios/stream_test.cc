@@ -55,10 +55,13 @@ class StreamScenario : public Scenario {
   }
 
   // Leaves replica 1 and the observers powered off with ten commands that replicas 2 and 3 have lost.
-  void lose_commands(std::size_t observer_count, const std::function<void()>& before_commands = [] {}) {
+  // They fail `split_vote_count` elections, whose terms the new history skips.
+  void lose_commands(
+      std::size_t observer_count, const std::function<void()>& before_commands = [] {}, Term split_vote_count = 0) {
     start_cluster({.replica_count = 3, .observer_count = observer_count});
     converge_cluster();
     const std::array images{get_node(2).get_disk().copy_image(), get_node(3).get_disk().copy_image()};
+    const Term new_term = get_status(2).term + split_vote_count + 1;
     before_commands();
     commit_commands(10);
     converge_cluster();
@@ -67,12 +70,15 @@ class StreamScenario : public Scenario {
     get_history().clear_leaders();
     reboot_with_disk(2, images[0]);
     reboot_with_disk(3, images[1]);
-    // Only replica 2 can campaign, because a split vote would skip the term that the lost history may have.
-    set_drop_rule(
-        [](const PeerFrame& frame) { return frame.source == 3 && frame.type == PeerMessageType::kPreVoteRequest; });
+    // Only replica 2 can campaign, so that there is no other split vote.
+    set_drop_rule([new_term](const PeerFrame& frame) {
+      return frame.source == 3 &&
+             (frame.type == PeerMessageType::kPreVoteRequest ||
+              (frame.type == PeerMessageType::kVoteResponse && load_struct<PeerHeader>(frame.bytes).term < new_term));
+    });
     advance_time(kSecond);
     allow_bare_majority({2, 3});
-    wait_for_leader();
+    EXPECT_EQ(get_status(wait_for_leader()).term, new_term);
     set_drop_rule({});
   }
 
@@ -253,6 +259,23 @@ TEST_F(StreamScenario, NodeWithLostEntriesStopsIfBothHistoriesHaveItsTerm) {
   wrap_logs_and_restart();
   expect_conflict_exit(1);
   expect_conflict_exit(4);
+}
+
+TEST_F(StreamScenario, NodeWithLostEntriesStopsIfASplitVoteSkippedATerm) {
+  for (const bool has_lost_term : {false, true}) {
+    for (const bool wraps_logs : {false, true}) {
+      SCOPED_TRACE(fmt::format("has_lost_term={} wraps_logs={}", has_lost_term, wraps_logs));
+      const auto start_lost_term = [&] {
+        if (!has_lost_term) return;
+        ASSERT_TRUE(send_member_request(1, RequestType::kTransferLeadership, 2).is_ok());
+        wait_for_leader(1);
+      };
+      lose_commands(1, start_lost_term, /*split_vote_count=*/1);
+      if (wraps_logs) wrap_logs_and_restart();
+      expect_conflict_exit(1);
+      expect_conflict_exit(4);
+    }
+  }
 }
 
 TEST_F(StreamScenario, InstalledSnapshotIdentifiesTheHistoryBeforeIt) {
