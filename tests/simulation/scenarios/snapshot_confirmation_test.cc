@@ -138,6 +138,24 @@ TEST_P(SnapshotConfirmationScenario, FollowerThatTheMajorityNeedsIsConfirmedWith
   }
 }
 
+TEST_P(SnapshotConfirmationScenario, VoterWithTheLatestLogIsElectedAlthoughItIsFull) {
+  start_replicas(3);
+  overfill_log_of_replica_3(2);
+  advance_time(2 * get_cluster().get_config().disk_stall_timeout_ns);
+  drop_reports();
+  commit_commands(3);
+  set_drop_rule([](const PeerFrame& frame) { return frame.destination == 2; });
+  get_client().submit_command();
+  advance_time(20 * kMillisecond);
+  crash_nodes({1});
+  heal_network();
+  ASSERT_GT(get_node(3).get_last_index(), get_node(2).get_last_index());
+  advance_time(2 * kSecond);
+  get_node(3).pause_task("snapshotter", 0);
+  wait_until("replica 3 frees its log", [&] { return get_status(3).snapshot_index != 0; });
+  wait_for_leader();
+}
+
 TEST_P(SnapshotConfirmationScenario, OnlyVoterConfirmsItsOwnResults) {
   start_replicas(1);
   nearly_fill_log_of_replica_1();
