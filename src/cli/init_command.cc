@@ -87,8 +87,8 @@ void print_sizes(const Config& config, const ExpectedLoad& load) {
       convert_to_gibibytes(snapshot_bytes), estimate_retention_s(config, rate), rate);
   if (load.peak_rate == 0) {
     fmt::print(
-        "For production, run init with --peak-rate instead: the default ledger has room for only about 3000 card "
-        "messages/s.\n");
+        "For production, run init with --peak-rate instead: the default ledger is sized for {} card messages/s.\n",
+        kDefaultPeakRate);
   } else if (config.state_machine == get_ledger_type().name) {
     print_ledger_sizes(config, load);
   }

@@ -65,6 +65,9 @@ class StateMachineCheck {
       const std::uint64_t capacity = capacity_factor * base_settings_.capacities[index];
       if (!type_.capacity_names[index].empty() && capacity != 0) options[type_.capacity_names[index]] = capacity;
     }
+    if (type_.has_extra_capacity) {
+      options[type_.parameter_names.back()] = capacity_factor * base_settings_.get_extra_capacity();
+    }
     return std::make_unique<CheckedInstance>(type_, options, fill_byte);
   }
 
@@ -77,6 +80,10 @@ class StateMachineCheck {
     for (std::size_t index = 0; index < settings_.capacities.size(); ++index) {
       settings_.capacities[index] =
           std::min(first_->get_local_settings().capacities[index], second_->get_local_settings().capacities[index]);
+    }
+    if (type_.has_extra_capacity) {
+      settings_.parameters.back() = std::min(first_->get_local_settings().get_extra_capacity(),
+                                             second_->get_local_settings().get_extra_capacity());
     }
   }
 

@@ -84,12 +84,10 @@ TEST_F(ClusterInitTest, AverageRateAndLifetimeSizeTheCardTables) {
 }
 
 // No hold is closed, and each origin time is as far ahead as it may be, which keeps its outcome longest.
-TEST_F(ClusterInitTest, SizedLedgerDeclinesNothingInTenMinutesOfThePeak) {
+void expect_no_decline(const Config& config, std::uint64_t rate) {
   namespace card = ledger::card;
-  options.state_machine_types = {get_ledger_type()};
-  options.load.peak_rate = 4000;
   Arena arena;
-  const std::unique_ptr<StateMachine> machine = get_ledger_type().create(create_config().state_machine_options, arena);
+  const std::unique_ptr<StateMachine> machine = get_ledger_type().create(config.state_machine_options, arena);
   machine->apply_version(get_ledger_type().max_version);
   machine->apply_settings(machine->get_local_settings());
   std::array<std::byte, kMaxResultBytes> result{};
@@ -102,8 +100,8 @@ TEST_F(ClusterInitTest, SizedLedgerDeclinesNothingInTenMinutesOfThePeak) {
   std::array<card::EncodedRequest, 2> requests{
       card::encode_request({.operation = card::Operation::kHold, .account_id = 1, .amount = 1}),
       card::encode_request({.operation = card::Operation::kPost, .account_id = 1, .counterparty_id = 2, .amount = 1})};
-  for (context.index = 1; context.index <= options.load.peak_rate * kPeakRetentionS; ++context.index) {
-    const auto time_s = static_cast<std::uint32_t>(context.index / options.load.peak_rate);
+  for (context.index = 1; context.index <= rate * kPeakRetentionS; ++context.index) {
+    const auto time_s = static_cast<std::uint32_t>(context.index / rate);
     card::EncodedRequest& request = requests.at(context.index % 2);
     request.id = request.hold_id = {.high = context.index * 0x9e3779b97f4a7c15};
     request.origin_time_or_version = time_s + card::kMaxClockLeadS;
@@ -111,6 +109,14 @@ TEST_F(ClusterInitTest, SizedLedgerDeclinesNothingInTenMinutesOfThePeak) {
     machine->apply_command(context, get_bytes(request), result);
     ASSERT_EQ(result[0], std::byte{0}) << "index=" << context.index;
   }
+}
+
+TEST_F(ClusterInitTest, LedgerDeclinesNothingInTenMinutesOfTheStatedRate) {
+  options.state_machine_types = {get_ledger_type()};
+  expect_no_decline(create_config(), kDefaultPeakRate);
+  std::filesystem::remove_all(options.directory);
+  options.load.peak_rate = 4000;
+  expect_no_decline(create_config(), options.load.peak_rate);
 }
 
 TEST_F(ClusterInitTest, ImpossibleLoadsAreRefused) {
