@@ -24,7 +24,7 @@ class AuditReader::Implementation {
         position_(replay_.find_start_position(start, position)),
         first_index_(position_.next_index),
         is_empty_(first_index_ > last_index),
-        min_timestamp_ns_(start.get_min_timestamp_ns()),
+        min_timestamp_ns_(select_start_point(start, position).get_min_timestamp_ns()),
         unverified_checksum_(position_.previous_checksum) {
     replay_.set_range(first_index_ - 1, last_index);
     if (start.mode == StartMode::kEarliest && position == ReadPosition()) replay_.allow_later_start();

@@ -6,6 +6,11 @@
 
 namespace flatlog {
 
+// A saved position replaces `start` entirely: a time that is computed anew in each run would skip commands after it.
+inline StartPoint select_start_point(const StartPoint& start, const ReadPosition& position) {
+  return position == ReadPosition() ? start : StartPoint();
+}
+
 // A cluster, its archives, or both. It outlives its streams.
 class LogAccess {
  public:

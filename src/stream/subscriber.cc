@@ -14,7 +14,7 @@ struct Subscriber::Implementation {
                    access.find_start_position(options.start, {options.first_index, options.previous_checksum}),
                    options.last_index, options.on_disconnect),
                config_path.empty() ? Config() : access.get_remote_log()->get_config(), options.state_machine_type,
-               options.start) {}
+               select_start_point(options.start, {options.first_index, options.previous_checksum})) {}
 
   OwningProcess owner;
   LogAccess access;

@@ -108,6 +108,20 @@ TEST_F(ArchivedStreamTest, EveryReaderStartsAtATimeInTheArchiveOrInTheLog) {
   EXPECT_THAT(cluster.run_command({"tail", "--from", "2027-01-10T02:00:00"}), FailsWith("or a time such as"));
 }
 
+TEST_F(ArchivedStreamTest, SavedPositionSkipsNoCommandBeforeTheStartTime) {
+  const Index index = cluster.deposit_amount(1, 1).at("index");
+  const StartPoint start{StartMode::kTime, kNoDeadline};
+  EXPECT_EQ(read_contexts(Subscriber(config_path, {.first_index = index, .last_index = index, .start = start})).size(),
+            1);
+  AuditReader reader({config_path}, ReadPosition{index}, index, start);
+  std::size_t event_count = 0;
+  wait_until("the last index", [&] {
+    event_count += reader.read_events(kSecond).size();
+    return reader.is_finished();
+  });
+  EXPECT_EQ(event_count, 1);
+}
+
 TEST_F(ArchivedStreamTest, EarliestAndLatestNeedNoIndex) {
   const std::string last_index = std::to_string(wrap_log());
   const auto count_lines = [&](Arguments arguments) {
