@@ -34,6 +34,7 @@ EntryStream::EntryStream(const Config& config, Network& network, Clock& clock, E
       download_timeout_ns_(timing_.max_staleness_ns) {
   CHECK(options_.max_batch_bytes >= kMaxEntryBytes);
   check_first_index(options_.first_index);
+  if (options_.gap_memory != nullptr) selector_.use_gap_memory(*options_.gap_memory, options_.first_index);
   seek_after_entry({.index = options_.first_index - 1, .checksum = options_.previous_checksum});
 }
 

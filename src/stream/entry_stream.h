@@ -30,6 +30,7 @@ struct EntryStreamOptions {
   ReaderRole role = ReaderRole::kTool;
   ReplicaId local_id = 0;                                // Of the node that reads, which is never a source.
   ConnectionOffers* offers = nullptr;                    // If set, it outlives the stream.
+  GapMemory* gap_memory = nullptr;                       // The same.
   std::function<void(const Membership&)> on_membership;  // Called with the membership that a node reports.
   std::function<void(const Disconnect&)> on_disconnect;
   // If set, downloads include the CodeHistory, and take a snapshot for which this is true only if no other is offered.

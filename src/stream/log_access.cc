@@ -5,6 +5,15 @@
 #include "stream/time_search.h"
 
 namespace flatlog {
+namespace {
+
+// It is never destroyed, because a subscription's thread may run while the process exits.
+GapMemory& get_gap_memory() {
+  static auto* memory = new GapMemory();
+  return *memory;
+}
+
+}  // namespace
 
 LogAccess::LogAccess(const std::filesystem::path& config_path, std::vector<std::filesystem::path> archive_directories,
                      std::string_view certificate_name, ReplicaId node_id, Nanoseconds unavailable_timeout_ns)
@@ -35,6 +44,7 @@ std::unique_ptr<BackgroundStream> LogAccess::open_stream(const ReadPosition& pos
                                                              .previous_checksum = position.previous_checksum,
                                                              .last_index = last_index,
                                                              .role = ReaderRole::kSubscriber,
+                                                             .gap_memory = &get_gap_memory(),
                                                              .on_disconnect = handler}),
                                            archive_ ? &*archive_ : nullptr);
   };

@@ -22,7 +22,8 @@ bool is_undecided(const SourceState& state, const Outage& outage, const StreamPo
   if (!state.answers.failure || state.lacks_next_entry() || policy.retention_timeout_ns == 0) return false;
   switch (state.answers.failure->reason) {
     case DisconnectReason::kClosed:
-      return outage.pass_count < kMinConflictPassCount;
+      // After a subscriber has begun to wait for the node, that wait decides.
+      return outage.pass_count < kMinConflictPassCount && !(policy.is_subscriber() && state.wait_start_time_ns);
     case DisconnectReason::kTooManySubscribers:
       return !policy.skips_full_nodes();
     case DisconnectReason::kTimeout:

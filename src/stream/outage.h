@@ -15,6 +15,7 @@ struct SourceAnswers {
   bool has_recycled_entry = false;             // It answered not_retained. That is final.
   // It was stale, unreadable or corrupt at its last attempt, which followed all first not_retained answers.
   bool cannot_send_entry = false;
+  Nanoseconds delay_ns = 0;           // From the dial to the first input, in its last attempt. 0 without input.
   std::optional<Disconnect> failure;  // In this pass.
 };
 

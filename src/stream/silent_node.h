@@ -20,6 +20,9 @@ class SilentNode {
 
   explicit SilentNode(Nanoseconds first_timeout_ns) : first_timeout_ns_(first_timeout_ns) {}
 
+  SilentNode(Nanoseconds first_timeout_ns, Nanoseconds last_failure_time_ns)
+      : first_timeout_ns_(first_timeout_ns), last_failure_time_ns_(last_failure_time_ns) {}
+
   // `connection` is the one that has timed out, or else a new attempt.
   void add_connection(std::unique_ptr<StreamConnection> connection, bool has_timed_out, Nanoseconds now_ns);
   // Closes a connection that has failed or expired. Does not block.

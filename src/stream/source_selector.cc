@@ -22,6 +22,35 @@ SourceSelector::SourceSelector(const Config& config, Network& network, Clock& cl
   }
 }
 
+void SourceSelector::use_gap_memory(GapMemory& memory, Index first_index) {
+  gap_memory_ = &memory;
+  const std::optional<ReportedGap> gap =
+      memory.find_gap(cluster_id_, first_index, clock_.get_monotonic_ns() - policy_.retention_timeout_ns);
+  if (!gap) return;
+  gap_answer_ = gap->answer;
+  for (const ReportedGap::Node& node : gap->nodes) {
+    const auto source = std::ranges::find(sources_, node.source.id, &StreamSource::id);
+    if (source != sources_.end() && source->address != node.source.address) continue;
+    SourceState& state = states_[node.source.id];
+    state.wait_start_time_ns = node.wait_start_time_ns;
+    if (node.first_timeout_ns) state.silence.emplace(*node.first_timeout_ns, node.last_failure_time_ns);
+    if (node.is_former_member && source != sources_.end()) state.former_source = *source;
+  }
+}
+
+void SourceSelector::store_gap(Index missing_index) const {
+  if (gap_memory_ == nullptr) return;
+  ReportedGap gap{missing_index, clock_.get_monotonic_ns(), gap_answer_};
+  for (const StreamSource& source : sources_) {
+    if (!states_.contains(source.id)) continue;
+    const SourceState& state = states_.at(source.id);
+    gap.nodes.push_back({source, state.former_source.has_value(),
+                         state.silence ? std::optional(state.silence->get_first_timeout_ns()) : std::nullopt,
+                         state.get_last_failure_time_ns(), state.wait_start_time_ns});
+  }
+  gap_memory_->store_gap(cluster_id_, std::move(gap));
+}
+
 void SourceSelector::add_members(const Membership& membership) {
   const std::size_t previous_count = sources_.size();
   add_member_sources(is_pinned() ? witnesses_ : sources_, membership, local_id_);
@@ -119,6 +148,7 @@ std::optional<Index> SourceSelector::conclude_pass(Index next_index) {
   if (verdict.action == kRetry) return std::nullopt;
   CHECK(verdict.first_available_index.has_value());
   if (verdict.action == kContinueAfterRestore) return verdict.first_available_index;
+  store_gap(next_index);
   std::erase_if(failures, [&](const auto& pair) { return std::ranges::count(verdict.awaited_ids, pair.first) == 0; });
   throw IndexNotRetained(next_index, *verdict.first_available_index, verdict.awaited_ids,
                          describe_disconnects(failures));
@@ -130,8 +160,12 @@ std::unique_ptr<StreamConnection> SourceSelector::start_attempt(StreamConnection
   const StreamSource source = pass_.take_source();
   if (source.is_fallback && policy_.is_node() && outage_.first_available_index) return nullptr;
   if (source.is_witness) options.first_index = options.last_index = kMaxIndex;
-  const auto connect = [&] { return std::make_unique<StreamConnection>(network_, clock_, source, options); };
   SourceState& state = states_[source.id];
+  // A distant node would otherwise time out before each answer, which looks like a partition and restarts the waits.
+  if (policy_.is_subscriber()) {
+    options.first_input_timeout_ns = std::min(2 * state.answers.delay_ns, timing_.max_silence_timeout_ns);
+  }
+  const auto connect = [&] { return std::make_unique<StreamConnection>(network_, clock_, source, options); };
   if (!state.silence) return connect();
 
   if (!state.silence->has_connection()) state.silence->add_connection(connect(), /*has_timed_out=*/false, now_ns);
@@ -153,7 +187,9 @@ bool SourceSelector::record_failure(const StreamFailure& failure, std::unique_pt
     outage_.membership = connection->get_notice().value_or(LeaderNotice()).membership;
     if (cursor.has_conflict(connection->get_term_starts())) record_conflict();
   }
-  if (SourceState& state = states_[source.id]; failure.get_reason() == DisconnectReason::kTimeout) {
+  SourceState& state = states_[source.id];
+  state.answers.delay_ns = connection->get_first_input_delay_ns();
+  if (failure.get_reason() == DisconnectReason::kTimeout) {
     const bool is_first_timeout = !state.silence;
     if (is_first_timeout) state.silence.emplace(now_ns);
     state.silence->add_connection(std::move(connection), is_first_timeout, now_ns);

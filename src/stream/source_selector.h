@@ -1,6 +1,7 @@
 // Which node a stream tries next, and what it has learned about each.
 #pragma once
 
+#include "stream/gap_memory.h"
 #include "stream/outage.h"
 #include "stream/stream_cursor.h"
 
@@ -12,6 +13,9 @@ class SourceSelector {
   // `sources` is not empty. `local_id` is never added to them.
   SourceSelector(const Config& config, Network& network, Clock& clock, const StreamPolicy& policy, SourceList sources,
                  ReplicaId local_id);
+
+  // Continues the waits of a recent gap below `first_index`, and stores its own gaps. `memory` outlives it.
+  void use_gap_memory(GapMemory& memory, Index first_index);
 
   // ---- The sources ----
   void add_members(const Membership& membership);
@@ -73,15 +77,7 @@ class SourceSelector {
   [[nodiscard]] std::optional<Index> get_first_available_index() const { return previous_available_index_; }
 
  private:
-  // The last not_retained answer.
-  struct GapAnswer {
-    ReplicaId node_id = 0;  // 0 before the first one.
-    Nanoseconds time_ns = 0;
-    // Doubles at each restart, so that a node that always answers late cannot prevent the report of a gap.
-    Nanoseconds min_interruption_ns = kSecond;
-    bool has_node_failed = false;  // A later attempt got no answer from node_id.
-  };
-
+  void store_gap(Index missing_index) const;
   void remove_former_members(const Membership& membership, ReplicaId reporter_id, ReplicaId source_id);
   // Returns false if the source is only deferred, or is a witness.
   bool update_pass(const StreamFailure& failure, const StreamSource& source, bool was_healthy);
@@ -106,6 +102,7 @@ class SourceSelector {
   SourcePass pass_;
   Nanoseconds retry_time_ns_ = 0;
   GapAnswer gap_answer_;
+  GapMemory* gap_memory_ = nullptr;
 
   // ---- Since a source last served the stream or it was moved ----
   Outage outage_;

@@ -86,6 +86,7 @@ StreamConnection::StreamConnection(Network& network, Clock& clock, const StreamS
                .includes_node_state = static_cast<std::uint8_t>(options.type == StreamFrameType::kReadUncommitted ||
                                                                 options.includes_code_history)},
       silence_timeout_ns_(options.silence_timeout_ns),
+      first_input_timeout_ns_(std::max(options.first_input_timeout_ns, silence_timeout_ns_)),
       stop_token_(options.stop_token),
       dial_time_ns_(clock.get_monotonic_ns()),
       input_time_ns_(dial_time_ns_),
@@ -109,10 +110,11 @@ std::optional<StreamFrame> StreamConnection::read_frame(Nanoseconds timeout_ns) 
     if (is_request_sent && receive_bytes()) continue;
 
     const Nanoseconds silence_ns = now_ns - input_time_ns_;
-    if (silence_ns >= silence_timeout_ns_) {
+    const Nanoseconds limit_ns = received_bytes_ == 0 ? first_input_timeout_ns_ : silence_timeout_ns_;
+    if (silence_ns >= limit_ns) {
       throw_failure(DisconnectReason::kTimeout, fmt::format("no input for {} ms", silence_ns / kMillisecond));
     }
-    const Nanoseconds wait_ns = std::min(timeout_ns - (now_ns - start_time_ns), silence_timeout_ns_ - silence_ns);
+    const Nanoseconds wait_ns = std::min(timeout_ns - (now_ns - start_time_ns), limit_ns - silence_ns);
     if (wait_ns <= 0) return std::nullopt;
     if (is_request_sent) {
       std::array<std::uint64_t, 1> tokens{};
@@ -196,6 +198,7 @@ bool StreamConnection::receive_bytes() {
     input_time_ns_ = clock_.get_monotonic_ns();
     arrival_time_ns_ = previous_empty_time_ns;
     max_input_delay_ns_ = std::max(max_input_delay_ns_, input_time_ns_ - arrival_time_ns_);
+    if (received_bytes_ == 0) first_input_delay_ns_ = input_time_ns_ - dial_time_ns_;
     received_bytes_ += result.size_bytes;
     if (!startup_duration_ns_ && received_bytes_ >= kStartupSizeBytes) {
       startup_duration_ns_ = input_time_ns_ - dial_time_ns_;

@@ -49,8 +49,9 @@ struct StreamConnectionOptions {
   Index last_index = kMaxIndex;
   std::size_t max_payload_bytes = kMaxEntryBytes;
   Nanoseconds silence_timeout_ns = 0;
-  ConnectionOffers* offers = nullptr;  // If set, it outlives the connection.
-  std::stop_token stop_token;          // After a stop request, wait_for_frame throws Error.
+  Nanoseconds first_input_timeout_ns = 0;  // Replaces a shorter silence_timeout_ns until the node has sent something.
+  ConnectionOffers* offers = nullptr;      // If set, it outlives the connection.
+  std::stop_token stop_token;              // After a stop request, wait_for_frame throws Error.
   bool salvages_snapshot = false;
   bool includes_code_history = false;  // For kDownloadSnapshot.
 };
@@ -98,6 +99,8 @@ class StreamConnection {
   [[nodiscard]] Nanoseconds get_wait_duration_ns() const { return wait_duration_ns_; }
   // The time from the dial until kStartupSizeBytes had arrived. 0 before that, or if a heartbeat came first.
   [[nodiscard]] Nanoseconds get_startup_duration_ns() const { return startup_duration_ns_.value_or(0); }
+  // The time from the dial until the first input, or 0 before that.
+  [[nodiscard]] Nanoseconds get_first_input_delay_ns() const { return first_input_delay_ns_; }
   [[nodiscard]] bool is_connected() const { return connection_ != nullptr; }
   // Of the node. Precondition: is_connected().
   [[nodiscard]] const ConnectionInfo& get_connection_info() const { return connection_->get_info(); }
@@ -118,6 +121,8 @@ class StreamConnection {
   StreamRequest request_;
   std::size_t sent_bytes_ = 0;
   Nanoseconds silence_timeout_ns_;
+  Nanoseconds first_input_timeout_ns_;
+  Nanoseconds first_input_delay_ns_ = 0;
   std::stop_token stop_token_;
   Nanoseconds dial_time_ns_;
   Nanoseconds input_time_ns_;

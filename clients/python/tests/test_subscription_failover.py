@@ -241,7 +241,6 @@ def test_stopped_replica_is_awaited_without_limit_while_no_node_is_current():
 
 
 @pytest.mark.parametrize("answer_replica", [close_connection, lambda request: b""], ids=["stopped", "silent"])
-@pytest.mark.xfail(strict=True, reason="a new subscription does not inherit the wait")
 def test_subscription_after_an_accepted_gap_does_not_wait_again(answer_replica):
     requests = []
 
@@ -282,7 +281,6 @@ def test_removed_replica_serves_what_the_members_lack():
         assert [command.log_index for command in subscription] == [2, 3]
 
 
-@pytest.mark.xfail(strict=True, reason="a new subscription does not inherit the wait")
 def test_subscription_after_an_accepted_gap_does_not_wait_again_for_a_removed_replica():
     error, requests = build_error(ErrorReason.NOT_RETAINED, 9), []
 

@@ -11,5 +11,11 @@ Found by an independent model tester of the gap reports, with a silent observer 
 
 **Test.** `ReconnectedReaderTest.UnavailableTimeoutDoesNotPreemptTheGapOfADistantSubscriber`.
 
-**What remains.** At round trips of 320 and 400 ms, a second tester still got `ClusterUnavailable` in 23 of 24 readers. Each attempt probably times
-out before its answer, so that no pass has all answers.
+**Second cause.** At round trips of 320 and 400 ms, a second tester still got `ClusterUnavailable` in 23 of 24 readers. With TLS a dial
+then takes a second, and every attempt timed out after 300 ms, was redialed in the background and answered late. Each late answer
+looked like the end of a partition. In the simulator, 21 of 22 cases with dials of 1 to 2 s failed, after 20 to 36 s.
+
+**Fix.** Until the outage ends, a subscriber gives a node that has answered twice as long for its first input as that answer took. The
+limit is forgotten with the outage, so that it cannot delay a later failover.
+
+**Test.** `ReconnectedReaderTest.GapIsReportedAlthoughEveryDialExceedsTheSilenceTimeout`: 38 of 38 cases report the gap.

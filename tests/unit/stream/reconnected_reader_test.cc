@@ -1,4 +1,5 @@
 // Silence during the reader's own partition is no evidence that a node is down.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "stream_cluster.h"
@@ -82,6 +83,39 @@ TEST_F(ReconnectedReaderTest, UnavailableTimeoutDoesNotPreemptTheGapOfADistantSu
     EXPECT_THROW(open_stream({1, 2, 3}, {.role = ReaderRole::kSubscriber}).read_entries(30 * kSecond), IndexNotRetained)
         << "delay_ms=" << delay_ms;
   }
+}
+
+// With TLS, a dial takes three round trips.
+TEST_F(ReconnectedReaderTest, GapIsReportedAlthoughEveryDialExceedsTheSilenceTimeout) {
+  wrap_logs();
+  const auto expect_gaps = [&](const char* text) {
+    for (Nanoseconds dial_ms = 200; dial_ms <= 2000; dial_ms += 100) {
+      network.get_conditions().min_delay_ns = network.get_conditions().max_delay_ns = dial_ms * kMillisecond / 2;
+      EXPECT_THAT([&] { open_stream({1, 2, 3}, {.role = ReaderRole::kSubscriber}).read_entries(120 * kSecond); },
+                  testing::ThrowsMessage<IndexNotRetained>(testing::HasSubstr(text)))
+          << "dial_ms=" << dial_ms;
+    }
+  };
+  block_only_replicas({3});
+  expect_gaps("only by nodes 3,");
+  network.unblock_all_links();
+  nodes[3]->storage.compact_log(ids[500], ByteVector(100));
+  expect_gaps("no longer retained");
+}
+
+TEST_F(ReconnectedReaderTest, NewStreamInheritsTheWaitOnlyDirectlyAfterAGapThatItAccepts) {
+  wrap_logs();
+  block_only_replicas({3});
+  GapMemory memory;
+  const auto read_from = [&](Index index, Nanoseconds timeout_ns) {
+    open_stream({3, 2}, {.first_index = index, .role = ReaderRole::kSubscriber, .gap_memory = &memory})
+        .read_entries(timeout_ns);
+  };
+  EXPECT_THROW(read_from(1, 7 * kSecond), IndexNotRetained);
+  EXPECT_THROW(read_from(2, 100 * kMillisecond), IndexNotRetained);
+  EXPECT_NO_THROW(read_from(2, kSecond));
+  scheduler.sleep_for(5 * kSecond);
+  EXPECT_NO_THROW(read_from(3, kSecond));
 }
 
 TEST_F(ReconnectedReaderTest, ObserverWaitsForItsParentBeforeItInstallsASnapshot) {
