@@ -8,6 +8,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "flatlog/types.h"
 
@@ -96,8 +97,10 @@ struct Completion {
   Nanoseconds arrival_time_ns = 0;
   std::uint32_t result_size_bytes = 0;
   std::array<std::byte, kMaxResultBytes> result{};
+  // Set instead of the previous two for a query result above kMaxResultBytes. Copies of the completion share it.
+  std::shared_ptr<const std::vector<std::byte>> long_result;
 
-  [[nodiscard]] Bytes get_result() const { return Bytes(result).first(result_size_bytes); }
+  [[nodiscard]] Bytes get_result() const { return long_result ? *long_result : Bytes(result).first(result_size_bytes); }
 };
 
 struct ClusterState {
@@ -108,8 +111,8 @@ struct ClusterState {
 };
 
 // Drives any number of sessions on one thread; it is not thread-safe. Retries, timeouts and keep-alives
-// happen only inside poll. Only open_session, describe_replicas and errors allocate. A method that takes
-// a SessionHandle throws Error if the session is closed or closing, unless noted.
+// happen only inside poll. Only open_session, describe_replicas, errors and long query results allocate. A method that
+// takes a SessionHandle throws Error if the session is closed or closing, unless noted.
 class EventLoop {
  public:
   // Drops unfinished requests, and leaves open sessions to expire.

@@ -13,7 +13,7 @@
 extern "C" {
 #endif
 
-enum { FLATLOG_MAX_COMMAND_BYTES = 4096, FLATLOG_MAX_RESULT_BYTES = 64 };
+enum { FLATLOG_MAX_COMMAND_BYTES = 4096, FLATLOG_MAX_RESULT_BYTES = 64, FLATLOG_MAX_QUERY_RESULT_BYTES = 65536 };
 
 // Errors
 
@@ -110,7 +110,10 @@ typedef struct flatlog_completion {
   uint8_t status;
   uint8_t reason;
   uint16_t result_size_bytes;
-  uint32_t reserved[3];
+  // Set instead of `result` if an embedded state machine answers a query with more than FLATLOG_MAX_RESULT_BYTES, and
+  // otherwise 0. The bytes are valid until the next flatlog_client_poll whose capacity is not 0.
+  uint32_t long_result_size_bytes;
+  const uint8_t* long_result;
   uint8_t result[FLATLOG_MAX_RESULT_BYTES];
 } flatlog_completion;
 

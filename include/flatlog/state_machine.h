@@ -78,7 +78,15 @@ class StateMachine {
   virtual std::size_t apply_command(const CommandContext& context, Bytes command, ResultBuffer result) = 0;
 
   // Answers a linearizable read. Returns the number of bytes written to `result`. An exception fails only this query.
-  [[nodiscard]] virtual std::size_t execute_query(Bytes query, ResultBuffer result) const = 0;
+  [[nodiscard]] virtual std::size_t execute_query(Bytes /*query*/, ResultBuffer /*result*/) const {
+    throw Error("it overrides no query method for its max_query_result_bytes");
+  }
+
+  // Replaces execute_query if the type's max_query_result_bytes, which is the size of `result`, is above
+  // kMaxResultBytes.
+  [[nodiscard]] virtual std::size_t execute_long_query(Bytes query, MutableBytes result) const {
+    return execute_query(query, result.first<kMaxResultBytes>());
+  }
 
   // Called before each entry is applied. Does a bounded amount of timer work.
   virtual void advance_time(Nanoseconds /*timestamp_ns*/) {}
@@ -146,6 +154,9 @@ struct StateMachineType {
   CommandRole (*get_required_role)(Bytes command) noexcept = nullptr;
   // Makes the last parameter a seventh capacity. It must have been 0 in earlier builds.
   bool has_extra_capacity = false;
+  // Up to kMaxQueryResultBytes; see StateMachine::execute_long_query. Results are not logged, so a new build may change
+  // it.
+  std::size_t max_query_result_bytes = kMaxResultBytes;
 };
 
 }  // namespace flatlog

@@ -21,6 +21,8 @@ using Nanoseconds = std::int64_t;
 
 inline constexpr std::size_t kMaxCommandBytes = 4096;
 inline constexpr std::size_t kMaxResultBytes = 64;
+// The highest StateMachineType::max_query_result_bytes.
+inline constexpr std::size_t kMaxQueryResultBytes = 65'536;
 inline constexpr std::uint32_t kMaxWindowSize = 16384;
 
 // A failure of configuration, startup or I/O. The message names the cause and the remedy.
@@ -65,6 +67,7 @@ enum class Reason : std::uint8_t {
   kLearnerCertificate = 29,
   kUpgradeIncomplete = 30,
   kRevocationsFull = 31,
+  kResultTooLarge = 32,
 };
 
 // What a client's certificate must grant for a command. See StateMachineType::get_required_role.

@@ -49,6 +49,10 @@ flatlog_completion convert_completion(const Completion& source) {
                                 .reason = static_cast<std::uint8_t>(source.reason),
                                 .result_size_bytes = static_cast<std::uint16_t>(source.result_size_bytes)};
   std::memcpy(completion.result, source.result.data(), sizeof(completion.result));
+  if (source.long_result) {
+    completion.long_result_size_bytes = static_cast<std::uint32_t>(source.long_result->size());
+    completion.long_result = reinterpret_cast<const std::uint8_t*>(source.long_result->data());
+  }
   return completion;
 }
 
@@ -292,6 +296,10 @@ Nanoseconds SharedSession::run_background_work() {
 std::size_t SharedSession::take_completions(std::span<flatlog_completion> completions) {
   std::size_t count = std::min(completions.size(), untaken_.size());
   std::ranges::transform(untaken_.first(count), completions.begin(), convert_completion);
+  if (!completions.empty()) long_results_.clear();
+  for (const Completion& completion : untaken_.first(count)) {
+    if (completion.long_result) long_results_.push_back(completion.long_result);
+  }
   untaken_ = untaken_.subspan(count);
   for (; count < completions.size() && !refusals_.empty(); refusals_.pop_back()) {
     const auto [token, reason] = refusals_.back();

@@ -85,8 +85,9 @@ class SharedSession {
   std::mutex mutex_;                                                         // Guards *loop_ and the following fields.
   alignas(kCacheLineBytes) std::span<const Completion> untaken_;             // The rest of the last EventLoop::poll.
   std::vector<Refusal> refusals_;
-  std::size_t unfinished_count_ = 0;  // Includes those of untaken_ and refusals_.
-  Nanoseconds wake_time_ns_ = 0;      // When the polling thread's sleep ends; 0 if it is awake or signaled.
+  std::vector<std::shared_ptr<const void>> long_results_;  // Of the completions that were taken last.
+  std::size_t unfinished_count_ = 0;                       // Includes those of untaken_ and refusals_.
+  Nanoseconds wake_time_ns_ = 0;  // When the polling thread's sleep ends; 0 if it is awake or signaled.
   Nanoseconds last_write_time_ns_ = 0;
   Nanoseconds last_submit_time_ns_ = 0;
   std::size_t burst_submit_count_ = 0;  // Consecutive submits at intervals below kMinWriteIntervalNs.

@@ -14,6 +14,8 @@ constexpr Nanoseconds kMaxAnnouncementDelayNs = 64 * kMillisecond;
 constexpr Nanoseconds kChannelRetryIntervalNs = kSecond;
 // A session with this many unsent requests sends them over its connection, which carries more in one system call.
 constexpr std::uint64_t kBulkRequestCount = 32;
+// After this many short results in a row, queries may use datagrams again. A long result then takes a second attempt.
+constexpr std::size_t kLongQueryCredit = 16;
 constexpr int kMaxProbeCount = 60;  // Two for each retransmission timeout.
 
 }  // namespace
@@ -210,8 +212,11 @@ bool ClientSession::delay_partial_packet(Request& first) {
 
 // The two transports have no common order, so a session changes to the other one only when nothing is unanswered.
 ClientSession::TransportKind ClientSession::select_transport(const Request& request) const {
-  if (connection_attempt_count_ == 0 && datagrams_.is_ready() && DatagramChannel::fits_in_packet(request) &&
-      submit_count_ - request.submit_number < kBulkRequestCount) {
+  if (is_long_query(request)) [[unlikely]] {
+    // A borrowed connection has a small buffer, and other sessions wait behind its replies.
+    if (transport_.is_borrowing() || connection_attempt_count_ >= kMaxLongQueryCount) return TransportKind::kNone;
+  } else if (connection_attempt_count_ == 0 && datagrams_.is_ready() && DatagramChannel::fits_in_packet(request) &&
+             submit_count_ - request.submit_number < kBulkRequestCount) {
     return datagrams_.has_room_for(request) ? TransportKind::kDatagrams : TransportKind::kNone;
   }
   return datagrams_.is_awaiting_replies() ? TransportKind::kNone : TransportKind::kConnection;
@@ -222,9 +227,15 @@ bool ClientSession::append_attempt(Request& request, TransportKind kind) {
   if (kind == TransportKind::kNone) return false;
   Completion& completion = request.completion;
   const SessionId previous_session_id = std::exchange(completion.session_id, completion.is_query ? 0 : session_id_);
+  RequestHeader header = make_request_header(request, commands_.get_mark());
+  if (is_long_query(request)) [[unlikely]] {
+    transport_.get_connection().reserve_input(2 * (sizeof(ReplyHeader) + kMaxQueryResultBytes));
+    max_reply_bytes_ = sizeof(ReplyHeader) + kMaxQueryResultBytes;
+    header.frame.reserved = kAcceptsLongResultFlag;
+  }
   if (kind == TransportKind::kDatagrams) {
     datagrams_.append_attempt(request);
-  } else if (const auto payload = transport_.append_request(make_request_header(request, commands_.get_mark()))) {
+  } else if (const auto payload = transport_.append_request(header)) {
     context_.pool.copy_payload(request, *payload);
     ++connection_attempt_count_;
   } else {
@@ -320,7 +331,7 @@ bool ClientSession::read_replies() {
   FrameConnection& connection = transport_.get_connection();
   const bool is_open = connection.read_input();
   for (;;) {
-    const auto [status, frame] = connection.take_frame(sizeof(ReplyHeader), sizeof(ReplyHeader) + kMaxResultBytes);
+    const auto [status, frame] = connection.take_frame(sizeof(ReplyHeader), max_reply_bytes_);
     if (status != FrameStatus::kComplete) return is_open && status == FrameStatus::kIncomplete;
     if (!handle_connection_reply(frame, connection.get_arrival_time_ns())) return false;
   }
@@ -330,6 +341,7 @@ bool ClientSession::handle_connection_reply(Bytes frame, Nanoseconds arrival_tim
   auto header = load_struct<ReplyHeader>(frame);
   if (!transport_.record_reply(header)) return false;
   const RequestType type{header.frame.type};
+  if (type != RequestType::kQuery && frame.size() > sizeof(header) + kMaxResultBytes) return false;
   if (type == RequestType::kCommand || type == RequestType::kQuery) {
     if (connection_attempt_count_ == 0) return false;
     --connection_attempt_count_;
@@ -406,6 +418,17 @@ void ClientSession::handle_request_reply(const ReplyHeader& header, Bytes payloa
   if (request->completion.session_id != header.session_id) return;
   if (header.status == Status::kOk && header.session_id == session_id_ && !is_query) {
     control_time_ns_ = context_.now_ns + keep_alive_interval_ns_;
+  }
+  if (is_query) {
+    if (payload.size() > kMaxResultBytes || header.reason == Reason::kResultTooLarge) {
+      long_query_credit_ = kLongQueryCredit;
+    } else if (long_query_credit_ > 0 && header.status == Status::kOk) {
+      --long_query_credit_;
+    }
+    if (header.reason == Reason::kResultTooLarge) {
+      if (--request->attempts.unanswered_count == 0) queue_attempt(*request);
+      return;
+    }
   }
   record_reply(*request, header, payload);
   request->completion.arrival_time_ns = arrival_time_ns;

@@ -50,6 +50,9 @@ class ClientSession : public ListNode, public TimerNode {
   [[nodiscard]] bool is_awaiting_replies() const {
     return transport_.is_awaiting_replies() || datagrams_.is_awaiting_replies();
   }
+  [[nodiscard]] bool is_long_query(const Request& request) const {
+    return request.completion.is_query && long_query_credit_ > 0;
+  }
   [[nodiscard]] bool has_expired_session(const Request& request) const;
   [[nodiscard]] bool prepare_connection();
   bool append_control_request();
@@ -109,6 +112,9 @@ class ClientSession : public ListNode, public TimerNode {
   std::size_t connection_attempt_count_ = 0;  // Unanswered commands and queries on the connection.
   IntrusiveList<Request> requests_;           // Unfinished, in submit order.
   Request* first_unsent_ = nullptr;           // No earlier request has an unsent attempt.
+  // While it is not 0, queries accept long results, and so use the connection. Each short result lowers it.
+  std::size_t long_query_credit_ = 0;
+  std::size_t max_reply_bytes_ = sizeof(ReplyHeader) + kMaxResultBytes;  // Raised by the first such query.
   std::uint64_t submit_count_ = 0;
   RequestThrottle::SessionState throttle_state_;
   // After a retryable refusal, sending waits for the other replies, so that all retries keep their order.

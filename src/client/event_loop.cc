@@ -82,10 +82,15 @@ class PollingEventLoop final : public EventLoop {
   std::span<const Completion> poll(Nanoseconds timeout_ns) override {
     run_until([this] { return !context_.finished_requests.is_empty(); }, compute_deadline(read_clock(), timeout_ns));
     read_backlog();
+    // Otherwise each would stay until a later batch is as large.
+    for (Completion& completion : std::span(completions_).first(std::exchange(long_result_end_, 0))) {
+      completion.long_result.reset();
+    }
     std::size_t count = 0;
     while (count < completions_.size() && !context_.finished_requests.is_empty()) {
       Request& request = *context_.finished_requests.pop_front();
-      completions_[count++] = request.completion;
+      if (request.completion.long_result) long_result_end_ = count + 1;
+      completions_[count++] = std::move(request.completion);
       context_.pool.free_request(request);
     }
     return std::span(completions_).first(count);
@@ -323,6 +328,7 @@ class PollingEventLoop final : public EventLoop {
   std::array<std::uint64_t, kMaxReadsPerStep> tokens_{};
   // Has max_requests elements: an unreturned completion would free its window slot but stay in the pool.
   std::vector<Completion> completions_;
+  std::size_t long_result_end_ = 0;    // No completion from this index on has a long_result.
   std::size_t submit_count_ = 0;       // Since the last poll.
   bool has_read_backlog_ = false;      // The last step reached a limit of its reads.
   bool has_unread_datagrams_ = false;  // That may have arrived before the next retransmission was due.

@@ -33,6 +33,10 @@ void record_reply(Request& request, const ReplyHeader& header, Bytes payload) {
   completion.timing = {header.read_time_ns, header.append_delay_ns, header.commit_delay_ns, header.send_delay_ns};
   if (header.status != Status::kOk) return;
   completion.index = header.index;
+  if (payload.size() > kMaxResultBytes) [[unlikely]] {
+    completion.long_result = std::make_shared<const std::vector<std::byte>>(payload.begin(), payload.end());
+    return;
+  }
   completion.result_size_bytes = static_cast<std::uint32_t>(payload.size());
   copy_bytes(completion.result, payload);
 }

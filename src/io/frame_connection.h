@@ -10,7 +10,7 @@
 
 namespace flatlog {
 
-// A Connection with fixed input and output buffers. Only the constructor allocates.
+// A Connection with fixed input and output buffers. Only the constructor and reserve_input allocate.
 class FrameConnection {
  public:
   // Each capacity is at least the size of the largest frame in its direction.
@@ -29,6 +29,15 @@ class FrameConnection {
     input_ = {};
     output_size_bytes_ = 0;
     return std::exchange(connection_, std::move(connection));
+  }
+
+  // Invalidates the frames that take_frame returned.
+  void reserve_input(std::size_t capacity_bytes) {
+    if (capacity_bytes <= input_buffer_.size()) return;
+    std::vector<std::byte> buffer(capacity_bytes);
+    std::ranges::copy(input_, buffer.begin());
+    input_ = Bytes(buffer).first(input_.size());
+    input_buffer_.swap(buffer);
   }
 
   // Reads once. Invalidates the frames that take_frame returned. Returns false if the connection is closed.

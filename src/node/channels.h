@@ -20,6 +20,11 @@ namespace flatlog {
 // What is needed to answer a request, or a run of commands with consecutive sequence numbers.
 struct Requester {
   [[nodiscard]] bool is_datagram() const { return request_number != 0; }
+  // On a connection, request_number_offset has kAcceptsLongResultFlag, and above it 1 + the index of a LongResult.
+  [[nodiscard]] bool accepts_long_result() const { return !is_datagram() && request_number_offset != 0; }
+  [[nodiscard]] bool has_long_result() const { return !is_datagram() && request_number_offset > 1; }
+  [[nodiscard]] std::size_t get_long_result_index() const { return (request_number_offset / 2) - 1; }
+  void set_long_result_index(std::size_t index) { request_number_offset += 2 * (index + 1); }
 
   std::uint64_t connection_token = 0;  // Or the id of the datagram channel.
   SessionId session_id = 0;
@@ -47,7 +52,8 @@ struct RequestRecord {
 };
 
 // Followed by at most kMaxResultBytes for each reply, at multiples of 8 bytes. The replies have the same size, and
-// consecutive sequence numbers and, unless those are 0, indexes.
+// consecutive sequence numbers and, unless those are 0, indexes. A reply whose header has a larger size is followed
+// by a pointer to its LongResult instead.
 struct ReplyRecord {
   std::uint64_t connection_token = 0;
   ReplyHeader header;  // Of the first.

@@ -46,6 +46,12 @@ struct RequestHeader {
 };
 static_assert(sizeof(RequestHeader) == 32);
 
+// In FrameHeader::reserved of a kQuery on a connection: the reply may have up to kMaxQueryResultBytes. Without it, a
+// result above kMaxResultBytes is refused with kResultTooLarge.
+inline constexpr std::uint16_t kAcceptsLongResultFlag = 1;
+// A client has at most this many such queries unanswered on a connection, or it may get kBusy.
+inline constexpr std::size_t kMaxLongQueryCount = 16;
+
 inline constexpr std::size_t kMaxRequestBytes = sizeof(RequestHeader) + kMaxCommandBytes;
 
 struct ReplyHeader {

@@ -69,6 +69,10 @@ ReplicatedState::ReplicatedState(const StateMachineType& type, const StateMachin
     throw_error("state machine \"{}\" has min_version={} and max_version={}; expected 1 <= min_version <= max_version",
                 type.name, type.min_version, type.max_version);
   }
+  if (type.max_query_result_bytes < kMaxResultBytes || type.max_query_result_bytes > kMaxQueryResultBytes) {
+    throw_error("state machine \"{}\" has max_query_result_bytes={}; expected {} to {}", type.name,
+                type.max_query_result_bytes, kMaxResultBytes, kMaxQueryResultBytes);
+  }
   tables_.add_value(progress_);
   tables_.add_value(membership_);
   tables_.add_value(extension_);
@@ -198,10 +202,16 @@ Nanoseconds ReplicatedState::get_query_deadline(Bytes query) const {
   }
 }
 
-Bytes ReplicatedState::execute_query(Bytes query, ResultBuffer buffer) const {
+Bytes ReplicatedState::execute_query(Bytes query, MutableBytes buffer) const {
+  CHECK_LE(type_.max_query_result_bytes, buffer.size());
   try {
-    const std::size_t size_bytes = state_machine_->execute_query(query, buffer);
-    check_result_size(size_bytes);
+    const std::size_t max_bytes = type_.max_query_result_bytes;
+    const std::size_t size_bytes = max_bytes > kMaxResultBytes
+                                       ? state_machine_->execute_long_query(query, buffer.first(max_bytes))
+                                       : state_machine_->execute_query(query, buffer.first<kMaxResultBytes>());
+    if (size_bytes > max_bytes) {
+      throw_error("it returned a result size of {} bytes, above max_query_result_bytes={}", size_bytes, max_bytes);
+    }
     return buffer.first(size_bytes);
   } catch (...) {
     throw_error("execute_query of state machine \"{}\" failed at index {}: {}", type_.name, get_applied_id().index,

@@ -53,7 +53,7 @@ class ReplicatedState {
   // Like the state machine's method, but an exception counts as the earliest deadline that any query can have.
   [[nodiscard]] Nanoseconds get_query_deadline(Bytes query) const;
   // Returns the part of `buffer` that holds the result. Throws Error if the state machine throws, or exceeds `buffer`.
-  [[nodiscard]] Bytes execute_query(Bytes query, ResultBuffer buffer) const;
+  [[nodiscard]] Bytes execute_query(Bytes query, MutableBytes buffer) const;
 
   // Compares the results so far with a later entry, if that is a result record. It need not be committed: it states
   // what a majority computed for entries that are.

@@ -58,7 +58,10 @@ Index Subscriber::get_next_index() const { return implementation_->reader.get_ne
 
 Index Subscriber::get_commit_index() const { return implementation_->reader.get_commit_index(); }
 
-void Subscriber::seek_to_index(Index index) { implementation_->reader.seek_to_index(index); }
+void Subscriber::seek_to_index(Index index) {
+  implementation_->owner.check_is_current();
+  implementation_->reader.seek_to_index(index);
+}
 
 Index Subscriber::load_snapshot() {
   implementation_->owner.check_is_current();

@@ -96,6 +96,10 @@ ByteVector CheckedInstance::apply_command(const CommandContext& context, Bytes c
 
 ByteVector CheckedInstance::execute_query(Bytes query) const {
   call_hot_method("get_query_deadline", [&] { std::ignore = machine_->get_query_deadline(query); });
+  if (type_.max_query_result_bytes > kMaxResultBytes) {
+    return call_for_result("execute_long_query", ByteVector(type_.max_query_result_bytes, fill_byte_),
+                           [&](MutableBytes buffer) { return machine_->execute_long_query(query, buffer); });
+  }
   return call_for_result("execute_query", ByteVector(kMaxResultBytes, fill_byte_), [&](MutableBytes buffer) {
     return machine_->execute_query(query, buffer.first<kMaxResultBytes>());
   });

@@ -12,6 +12,7 @@
 #include "flatlog/ledger.h"
 #include "flatlog/server.h"
 #include "support/counters_state_machine.h"
+#include "support/pattern_state_machine.h"
 #include "support/payment_state_machine.h"
 
 namespace {
@@ -42,7 +43,7 @@ int main(int argc, char** argv) try {
   payments.parameter_names = {"payment_timeout_ms"};
   payments.result_names = {"ok", "payments_full"};
   const std::string name = load_config(config_path).state_machine;
-  for (const StateMachineType& type : {get_ledger_type(), payments, make_counters_type()}) {
+  for (const StateMachineType& type : {get_ledger_type(), payments, make_counters_type(), make_pattern_type()}) {
     if (type.name == name) run_server(config_path, std::stoul(id), type);
   }
   return 0;

@@ -10,6 +10,7 @@
 #include "flatlog/client.h"
 #include "flatlog/subscriber.h"
 #include "support/counters_state_machine.h"
+#include "support/pattern_state_machine.h"
 #include "support/payment_state_machine.h"
 
 namespace flatlog::cluster_test {
@@ -115,6 +116,75 @@ class EmbeddedCluster : public TestCluster {
 
   LocalCluster servers_;
 };
+
+std::vector<std::byte> make_pattern(std::size_t size_bytes, std::uint64_t counter) {
+  std::vector<std::byte> bytes(size_bytes);
+  Pattern::fill_pattern(bytes, counter);
+  return bytes;
+}
+
+// Submits a query for each size at once, and returns the number of those that got kBusy.
+std::size_t query_patterns(
+    EventLoop& loop, SessionHandle session, const std::vector<std::size_t>& sizes, std::uint64_t counter,
+    const std::function<void()>& after_submit = [] {}) {
+  for (const std::size_t size_bytes : sizes) {
+    const std::string query = std::to_string(size_bytes);
+    const RequestOptions options{.token = size_bytes, .timeout_ns = kTimeoutNs};
+    EXPECT_TRUE(loop.submit_query(session, std::as_bytes(std::span(query)), options).is_accepted());
+  }
+  after_submit();
+  std::vector<Completion> completions;  // The results outlive their poll.
+  while (completions.size() < sizes.size()) std::ranges::copy(loop.poll(kSecond), std::back_inserter(completions));
+  return std::ranges::count_if(completions, [&](const Completion& completion) {
+    if (completion.status == Status::kBusy) return true;
+    EXPECT_EQ(completion.status, Status::kOk);
+    EXPECT_TRUE(std::ranges::equal(completion.get_result(), make_pattern(completion.token, counter)))
+        << completion.token;
+    return false;
+  });
+}
+
+TEST(LongQueryTest, ResultsOfEverySizeArriveWholeAlsoAfterAFailover) {
+  EmbeddedCluster cluster("pattern", {"queue_size_kib=4096"});
+  cluster.create_cluster(kVersion1);
+  BlockingClient blocking_client(cluster.get_config_path());
+  ASSERT_EQ(blocking_client.execute_command({}, kTimeoutNs).status, Status::kOk);
+  const auto execute_query = [&](std::string_view text) {
+    return blocking_client.execute_query(std::as_bytes(std::span(text)), kTimeoutNs);
+  };
+  EXPECT_TRUE(std::ranges::equal(execute_query("4000").get_result(), make_pattern(4000, 1)));
+  EXPECT_EQ(execute_query("65537").reason, Reason::kQueryFailed);
+  EXPECT_EQ(cluster.run_request({"submit", "--query", "--text", "65536"}).at("result_hex").get<std::string>().size(),
+            2 * kMaxQueryResultBytes);
+
+  Client client(cluster.get_config_path());
+  const auto loop = client.create_event_loop({.max_requests = 256, .payload_pool_bytes = kMebibyte});
+  const SessionHandle session = loop->open_session();
+  std::vector<std::size_t> sizes;
+  for (int count = 0; count < 20; ++count) sizes.insert(sizes.end(), {0, 64, 65, 508, 4000, 65'535, 65'536, 8});
+  EXPECT_EQ(query_patterns(*loop, session, sizes, 1), 0);
+  const ReplicaId leader_id = cluster.wait_for_leader();
+  EXPECT_EQ(query_patterns(*loop, session, sizes, 1, [&] { cluster.get_servers().signal_node(leader_id, SIGKILL); }),
+            0);
+}
+
+TEST(LongQueryTest, EmptyPoolGivesBusyAndRecovers) {
+  EmbeddedCluster cluster("pattern", {"queue_size_kib=128"});
+  cluster.create_cluster(kVersion1);
+  Client client(cluster.get_config_path());
+  const auto loop = client.create_event_loop({.max_requests = 256, .payload_pool_bytes = kMebibyte});
+  const SessionHandle session = loop->open_session();
+  const std::vector<std::size_t> sizes(100, kMaxQueryResultBytes);
+  wait_until("a busy reply", [&] { return query_patterns(*loop, session, sizes, 0) > 0; });
+  // A client that leaves must not keep buffers.
+  for (int count = 0; count < 5; ++count) {
+    const auto other_loop = client.create_event_loop({.max_requests = 256, .payload_pool_bytes = kMebibyte});
+    const SessionHandle other_session = other_loop->open_session();
+    query_patterns(*other_loop, other_session, {100}, 0);
+    other_loop->submit_query(other_session, std::as_bytes(std::span(std::string_view("65536"))));
+  }
+  wait_until("a free buffer", [&] { return query_patterns(*loop, session, {kMaxQueryResultBytes}, 0) == 0; });
+}
 
 // Submits `command_count` commands at once, and expects each to succeed. Returns their highest index.
 Index execute_burst(const EmbeddedCluster& cluster, std::uint32_t command_count) {

@@ -46,6 +46,7 @@ const (
 	ReasonLearnerCertificate     Reason = 29
 	ReasonUpgradeIncomplete      Reason = 30
 	ReasonRevocationsFull        Reason = 31
+	ReasonResultTooLarge         Reason = 32
 )
 
 func (r Reason) String() string { return C.GoString(C.flatlog_get_reason_name(C.uint8_t(r))) }

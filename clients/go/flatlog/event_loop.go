@@ -10,9 +10,9 @@ static int32_t submit_request(uintptr_t client, const uint8_t* payload, size_t s
   return flatlog_client_submit((flatlog_client*)client, payload, size_bytes, token, timeout_ns, flags);
 }
 
-static int32_t poll_completions(uintptr_t client, flatlog_completion* completions, size_t capacity,
-                                int64_t timeout_ns) {
-  return flatlog_client_poll((flatlog_client*)client, completions, capacity, timeout_ns);
+// With a type that has pointers, cgo would check the whole EventLoop, and allocate.
+static int32_t poll_completions(uintptr_t client, uint8_t* completions, size_t capacity, int64_t timeout_ns) {
+  return flatlog_client_poll((flatlog_client*)client, (flatlog_completion*)completions, capacity, timeout_ns);
 }
 */
 import "C"
@@ -49,18 +49,24 @@ type Options struct {
 type Completion struct {
 	Token uint64
 	// Index is that of the command's entry, or of the last entry that the query saw, if Status is StatusOK.
-	Index      uint64
-	Status     Status
-	Reason     Reason
-	resultSize uint16
-	_          [3]uint32
-	result     [C.FLATLOG_MAX_RESULT_BYTES]byte
+	Index          uint64
+	Status         Status
+	Reason         Reason
+	resultSize     uint16
+	longResultSize uint32
+	longResult     *byte // Poll replaces it by a copy in Go memory.
+	result         [C.FLATLOG_MAX_RESULT_BYTES]byte
 }
 
 var _ [C.sizeof_flatlog_completion]byte = [unsafe.Sizeof(Completion{})]byte{}
 
-// Result returns the state machine's result. The slice points into c.
-func (c *Completion) Result() []byte { return c.result[:c.resultSize] }
+// Result returns the state machine's result. The slice points into c, or is shared by its copies.
+func (c *Completion) Result() []byte {
+	if c.longResult != nil {
+		return unsafe.Slice(c.longResult, c.longResultSize)
+	}
+	return c.result[:c.resultSize]
+}
 
 // Returning these does not allocate.
 var (
@@ -79,6 +85,8 @@ type EventLoop struct {
 	handleLock  sync.RWMutex
 	handle      *C.flatlog_client
 	completions [pollBatchSize]Completion
+	// No completion from this index on has a longResult.
+	longResultEnd int
 }
 
 // OpenEventLoop blocks until the session is registered. configPath is the cluster's cluster.toml.
@@ -129,10 +137,20 @@ func (l *EventLoop) Poll(maxWait time.Duration) ([]Completion, error) {
 	if l.handle == nil {
 		return nil, ErrClosed
 	}
-	output := (*C.flatlog_completion)(unsafe.Pointer(&l.completions[0]))
+	// C must not overwrite a Go pointer, because it has no write barrier.
+	for ; l.longResultEnd > 0; l.longResultEnd-- {
+		l.completions[l.longResultEnd-1].longResult = nil
+	}
+	output := (*C.uint8_t)(unsafe.Pointer(&l.completions[0]))
 	count := C.poll_completions(l.handleAddress(), output, pollBatchSize, C.int64_t(maxWait))
 	if count == C.FLATLOG_SHUT_DOWN {
 		return nil, ErrClosed
+	}
+	for i := range l.completions[:count] {
+		if completion := &l.completions[i]; completion.longResult != nil {
+			completion.longResult = &append([]byte(nil), completion.Result()...)[0]
+			l.longResultEnd = i + 1
+		}
 	}
 	return l.completions[:count], nil
 }

@@ -63,6 +63,11 @@ JNIEXPORT jint Java_flatlog_Native_pollCompletions(JNIEnv* environment, jclass, 
                              timeout_ns);
 }
 
+JNIEXPORT void Java_flatlog_Native_copyMemory(JNIEnv* environment, jclass, jlong address, jbyteArray destination) {
+  environment->SetByteArrayRegion(destination, 0, environment->GetArrayLength(destination),
+                                  std::bit_cast<const jbyte*>(address));
+}
+
 JNIEXPORT void Java_flatlog_Native_describeCluster(JNIEnv* environment, jclass, jlong handle, jobject error) {
   flatlog_client_describe_cluster(get_client(handle), get_address<flatlog_error>(environment, error));
 }

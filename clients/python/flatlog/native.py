@@ -25,7 +25,7 @@ CLIENT_BACKGROUND_POLL = 4
 SUBMIT_QUERY = 1
 
 # token, index, status, reason, result_size_bytes, result
-COMPLETION = struct.Struct("=QQBBH12x64s")
+COMPLETION = struct.Struct("=QQBBHIQ64s")
 # index, timestamp_ns, session_id, sequence, payload, payload_size_bytes
 EVENT = struct.Struct("=QqQQQ8xI76x")
 # term, checksum

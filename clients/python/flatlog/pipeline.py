@@ -92,9 +92,11 @@ class Pipeline:
         # Enum member lookups and Completion's constructor would be most of this loop's time.
         ok, no_reason, create_tuple = Status.OK, Reason.NONE, tuple.__new__
         records = native.COMPLETION.iter_unpack(self._buffer_view[: count * native.COMPLETION.size])
-        for token, index, status, reason, size_bytes, result in records:
+        for token, index, status, reason, size_bytes, long_size_bytes, long_address, result in records:
             if status:
                 completions[token] = _create_failure(Status(status), _REASONS.get(reason, no_reason), refusal)
+            elif long_size_bytes:
+                completions[token] = Completion(ok, index, native.MEMORY[long_address : long_address + long_size_bytes])
             else:
                 completions[token] = create_tuple(Completion, (ok, index, result[:size_bytes], no_reason, ""))
 

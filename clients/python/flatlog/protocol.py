@@ -40,6 +40,7 @@ class Reason(IntEnum):
     LEARNER_CERTIFICATE = 29
     UPGRADE_INCOMPLETE = 30
     REVOCATIONS_FULL = 31
+    RESULT_TOO_LARGE = 32
 
 
 def check_range(name: str, value: int, minimum: int, maximum: int) -> None:

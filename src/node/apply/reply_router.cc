@@ -23,10 +23,19 @@ ReplyRouter::ReplyRouter(const ClientQueues& queues, const Raft& raft, const Rep
       deferred_(arena, (channels_.size() + 1) * max_outstanding_),
       queries_(arena, 4 * config.queue_size_bytes),
       channel_queries_(arena.allocate_array<ChannelQueries>(queues.channel_slot_count)),
-      held_(raft, state, config.election_timeout_ns, (channels_.size() + 1) * max_outstanding_, arena) {}
+      held_(raft, state, config.election_timeout_ns, (channels_.size() + 1) * max_outstanding_, arena),
+      query_buffer_(arena.allocate_array<std::byte>(state.get_type().max_query_result_bytes)),
+      long_results_(arena, query_buffer_.size(), config.queue_size_bytes) {
+  if (2 * query_buffer_.size() > config.queue_size_bytes) {
+    throw_error("queue_size_kib={} is less than twice the state machine's max_query_result_bytes={}",
+                config.queue_size_bytes / kKibibyte, query_buffer_.size());
+  }
+}
 
 void ReplyRouter::send_reply(const Requester& requester, Status status, Reason reason, Index index, Bytes payload) {
   if (!requester.is_datagram()) {
+    if (requester.has_long_result() && try_send_long_result(requester, status, index)) [[unlikely]]
+      return;
     auto* record = channels_[requester.channel_index]->replies.emplace_record<ReplyRecord>(payload);
     CHECK(record != nullptr);
     record->connection_token = requester.connection_token;
@@ -43,6 +52,20 @@ void ReplyRouter::send_reply(const Requester& requester, Status status, Reason r
   fill_header(reply.header, requester, payload.size());
   copy_bytes(reply.payload, payload);
   datagram_replies_.push_reply(reply);
+}
+
+[[gnu::noinline]] bool ReplyRouter::try_send_long_result(const Requester& requester, Status status, Index index) {
+  LongResult* result = &long_results_.get_result(requester.get_long_result_index());
+  if (status != Status::kOk) {
+    result->release_buffer();
+    return false;
+  }
+  auto* record = channels_[requester.channel_index]->replies.emplace_record<ReplyRecord>(
+      view_bytes(std::bit_cast<std::uintptr_t>(result)));
+  CHECK(record != nullptr);
+  *record = {requester.connection_token, {.index = index}};
+  fill_header(record->header, requester, result->bytes.size());
+  return true;
 }
 
 void ReplyRouter::fill_header(ReplyHeader& header, const Requester& requester, std::size_t payload_size_bytes) {
@@ -236,10 +259,11 @@ std::size_t ReplyRouter::complete_queries(Index commit_index, const Clock& clock
 
 // A query changes no state, so its failure concerns only its client. An exit would stop each next leader at the retry.
 void ReplyRouter::answer_query(const Requester& requester, Bytes query, const Clock& clock) {
-  std::array<std::byte, kMaxResultBytes> buffer{};
+  // A state machine may leave padding unwritten, which must not show an earlier client's result.
+  std::ranges::fill(query_buffer_.first(std::exchange(used_query_bytes_, query_buffer_.size())), std::byte{0});
   Bytes result;
   try {
-    result = state_.execute_query(query, buffer);
+    result = state_.execute_query(query, query_buffer_);
   } catch (const Error& error) {
     if (const Nanoseconds now_ns = clock.get_monotonic_ns(); now_ns >= next_failure_message_ns_) {
       next_failure_message_ns_ = now_ns + kSecond;
@@ -247,7 +271,17 @@ void ReplyRouter::answer_query(const Requester& requester, Bytes query, const Cl
     }
     return send_reply(requester, Status::kInvalidRequest, Reason::kQueryFailed);
   }
+  used_query_bytes_ = std::max(result.size(), kMaxResultBytes);
+  if (result.size() > kMaxResultBytes) return answer_with_long_result(requester, result);
   send_or_hold_reply(requester, state_.get_applied_id().index, result);
+}
+
+void ReplyRouter::answer_with_long_result(Requester requester, Bytes result) {
+  if (!requester.accepts_long_result()) return send_reply(requester, Status::kInvalidRequest, Reason::kResultTooLarge);
+  const std::optional<std::size_t> index = long_results_.store_result(result);
+  if (!index) return send_reply(requester, Status::kBusy, Reason::kQueueFull);
+  requester.set_long_result_index(*index);
+  send_or_hold_reply(requester, state_.get_applied_id().index, {});
 }
 
 // Other requests keep waiting, because a retry would append another entry.

@@ -10,6 +10,7 @@
 #include "io/clock.h"
 #include "node/apply/held_replies.h"
 #include "node/channels.h"
+#include "node/frontend/long_result_pool.h"
 #include "node/frontend/shared_reply_queue.h"
 #include "node/stalls/commit_meter.h"
 #include "raft/raft.h"
@@ -92,6 +93,9 @@ class ReplyRouter {
 
   [[nodiscard]] ChannelQueries& get_channel_queries(const Requester& requester) const;
   void answer_query(const Requester& requester, Bytes query, const Clock& clock);
+  void answer_with_long_result(Requester requester, Bytes result);
+  // Sends or releases the requester's LongResult. Returns false if the reply is still to be sent.
+  bool try_send_long_result(const Requester& requester, Status status, Index index);
   void pop_query(const Requester& requester);
   // Answers kOk, once enough voters agree with the results up to `index`.
   void send_or_hold_reply(const Requester& requester, Index index, Bytes payload);
@@ -110,6 +114,9 @@ class ReplyRouter {
   RecordQueue queries_;
   std::span<ChannelQueries> channel_queries_;  // By slot of the DatagramChannelTable.
   HeldReplies held_;
+  MutableBytes query_buffer_;
+  std::size_t used_query_bytes_ = 0;  // The rest of query_buffer_ is zero.
+  LongResultPool long_results_;
   Nanoseconds next_failure_message_ns_ = 0;
   Nanoseconds awaited_time_ns_ = 0;
   ReplicaId awaited_voter_id_ = 0;

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/logging.h"
+#include "node/frontend/long_result_pool.h"
 #include "node/snapshot/snapshot_schedule.h"
 #include "protocol/datagram_messages.h"
 
@@ -345,17 +346,19 @@ void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Byte
   if (flow_control_.must_refuse(slot.load)) {
     return answer_request(slot, request, Status::kBusy, Reason::kQueueFull);
   }
-  const RequestRecord record{{.connection_token = slot.token,
-                              .session_id = request.session_id,
-                              .sequence = request.sequence,
-                              .read_time_ns = read_time_ns_,
-                              .channel_index = static_cast<std::uint16_t>(channel_.index),
-                              .type = RequestType{request.frame.type},
-                              .withheld_roles = slot.withheld_roles},
-                             slot.identity,
-                             request.mark,
-                             slot.token,
-                             wait_start_ns_};
+  const RequestRecord record{
+      {.connection_token = slot.token,
+       .session_id = request.session_id,
+       .sequence = request.sequence,
+       .read_time_ns = read_time_ns_,
+       .request_number_offset = static_cast<std::uint16_t>(request.frame.reserved & kAcceptsLongResultFlag),
+       .channel_index = static_cast<std::uint16_t>(channel_.index),
+       .type = RequestType{request.frame.type},
+       .withheld_roles = slot.withheld_roles},
+      slot.identity,
+      request.mark,
+      slot.token,
+      wait_start_ns_};
   if (!flow_control_.is_full() && requests_.push_request(record, payload)) {
     flow_control_.add_request(slot.load, sizeof(RequestRecord) + payload.size());
   } else {
@@ -401,6 +404,12 @@ std::size_t ClientAgent::collect_replies() {
         slot->is_paused = false;
         poller_->add_connection(*slot->connection, slot->token);
       }
+    }
+    if (record.header.frame.size_bytes > sizeof(ReplyHeader) + kMaxResultBytes) [[unlikely]] {
+      auto* result = std::bit_cast<LongResult*>(load_struct<std::uintptr_t>(bytes.subspan(sizeof(record))));
+      if (slot != nullptr) queue_long_result(*slot, record.header, result->bytes);
+      result->release_buffer();
+    } else if (slot != nullptr) {
       queue_replies(*slot, record.header, bytes.subspan(sizeof(record)), record.reply_count);
     }
     channel_.replies.pop_record();
@@ -434,6 +443,22 @@ void ClientAgent::queue_replies(Slot& slot, ReplyHeader header, Bytes payloads, 
                payloads.subspan(number * round_up(payload_size_bytes, 8), payload_size_bytes));
   }
   output_pool_.append_bytes(slot.output, output_buffer_.first(size_bytes));
+  schedule_send(slot);
+}
+
+// Long results leave half of the output pool to the other replies, which cannot be refused.
+void ClientAgent::queue_long_result(Slot& slot, ReplyHeader header, Bytes result) {
+  if (slot.output.size_bytes >= kMaxLongQueryCount * (sizeof(header) + kMaxQueryResultBytes) ||
+      !output_pool_.has_room_for(header.frame.size_bytes + replica_.config.queue_size_bytes)) {
+    header.frame.size_bytes = sizeof(header);
+    header.index = 0;
+    header.status = Status::kBusy;
+    header.reason = Reason::kQueueFull;
+    return queue_replies(slot, header, {}, 1);
+  }
+  reply_counters_.count_reply(header, 1);
+  output_pool_.append_bytes(slot.output, view_bytes(header));
+  output_pool_.append_bytes(slot.output, result);
   schedule_send(slot);
 }
 

@@ -109,6 +109,7 @@ class ClientAgent final : public Agent {
   std::size_t collect_replies();
   // `payloads` is as after a ReplyRecord.
   void queue_replies(Slot& slot, ReplyHeader header, Bytes payloads, std::size_t reply_count);
+  void queue_long_result(Slot& slot, ReplyHeader header, Bytes result);
   void schedule_send(Slot& slot);
   std::size_t send_replies(Nanoseconds now_ns);
   // Returns false if the connection did not accept everything that it was offered.

@@ -7,8 +7,11 @@
 
 namespace flatlog {
 
+inline constexpr std::size_t kReasonCount = 48;
+static_assert(static_cast<std::size_t>(Reason::kResultTooLarge) < kReasonCount);
+
 template <typename T>
-using ReplyTable = std::array<std::array<T, 32>, 8>;  // By Status, then by Reason.
+using ReplyTable = std::array<std::array<T, kReasonCount>, 8>;  // By Status, then by Reason.
 using ReplyCounts = ReplyTable<std::uint64_t>;
 
 // The commands and queries that a replica has received.

@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.locks.StampedLock;
 
 /**
- * One session, driven by the caller. Submitting and polling allocate nothing. Any thread may submit while one thread
+ * One session, driven by the caller. Only query results above 64 bytes allocate. Any thread may submit while one thread
  * polls. Retries, timeouts and keep-alives happen inside {@link #poll}, so keep calling it while idle.
  *
  * <p>The submit methods copy the bytes. They return {@link Reason#NONE} if exactly one completion with {@code token}
@@ -73,7 +73,25 @@ public final class EventLoop implements AutoCloseable {
     } else if (System.nanoTime() - flushTimeNanos >= MIN_FLUSH_INTERVAL_NANOS) {
       pollBatch(0, 0); // Sends queued commands, retries and keep-alives while the batch is consumed slowly.
     }
-    return nextBatchIndex < batchCount ? batch[nextBatchIndex++] : null;
+    if (nextBatchIndex >= batchCount) {
+      return null;
+    }
+    loadLongResult(batch[nextBatchIndex]); // After an OutOfMemoryError, the next call repeats it.
+    return batch[nextBatchIndex++];
+  }
+
+  private void loadLongResult(Completion completion) {
+    completion.clearLongResult();
+    if (completion.getLongResultLength() == 0) {
+      return;
+    }
+    long stamp = handleLock.readLock();
+    try {
+      getHandle(); // Closing has freed the bytes.
+      completion.loadLongResult();
+    } finally {
+      handleLock.unlockRead(stamp);
+    }
   }
 
   /** Explains {@link Status#NOT_LEADER}: returns a {@link RejectedException} or an {@link UnavailableException}. */

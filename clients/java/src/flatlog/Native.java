@@ -67,6 +67,8 @@ final class Native {
 
   static native boolean wasApplied(int operation, int code, boolean isFirstAttempt);
 
+  static native void copyMemory(long address, byte[] destination);
+
   static native long openSubscription(
       byte[] configPath, long firstIndex, long previousChecksum, long lastIndex, long unavailableTimeoutNanos,
       boolean includesResults, int startMode, long startTimestampNanos, byte[][] archiveDirectories,

@@ -25,6 +25,7 @@ public enum Reason {
   LEARNER_CERTIFICATE(29),
   UPGRADE_INCOMPLETE(30),
   REVOCATIONS_FULL(31),
+  RESULT_TOO_LARGE(32),
   /** A value that a later version of flatlog added. */
   UNRECOGNIZED(255);
 
