@@ -65,12 +65,39 @@ first row of a new batch got `batches_full`. The requirements: no false answer, 
 ## Checks
 
 Models in C++ and Python predict each result, including the addresses. They have the same author as the rules, so they show that the code
-follows the rules, and found neither fault. The C++ one agreed with the ledger for 3,000 seeds of 2,000 steps.
+follows the rules, and found neither fault. `FullCardTableTest` states the three requirements directly, and fails if either fix is removed. The
+C++ model agreed with the final rules for 400 seeds of 2,000 steps, and the Python one in 16 fault campaigns, 10 of them with 300 records.
 
 Every unit test of the ledger compares saves through before-images with direct ones. `PackedHoldScenario` changes packed rows during a
-save in the simulator, and fails if `remove_row` bypasses `edit_row`.
+save in the simulator, and fails if `remove_row` bypasses `edit_row`. The simulator's random runs send no card commands.
 
-`scripts/measure_large_state.py --holds 2000000 --accounts 200000 --rate 20000 --duration-s 6` ran once on a busy host, as a test of
-the script. In a table of 2,060,000, 1,898,201 of the holds were packed, and the snapshot had 38.0 MB. The speed of commands on packed
-rows, and the time to load 100 million or a billion holds, are not measured. The 23.95 bytes follow from the layout; a unit test checks that
-a billion reserve less than 24 GB.
+`BenchTest.VerifiesCardCommandsUnderFaultsAndOnARunningCluster` aborted once during the first version's development, and its output was not
+kept. It then passed 60 runs of that version and 25 of the final one, on a loaded host. The cause is unknown.
+
+## Measurements
+
+[Performance](../docs/reference/performance.md#card-commands-and-open-holds) has the results. These are the details, all from a busy host.
+
+**Memory.** A slot takes 23.95 bytes. In a table of 1,030,000,000, 149 of a billion holds found their partition full. A small table is
+worse: 5% of 2,000,000 holds took records in a table of 2,060,000, and 1% of 20,000,000.
+
+**The probe's fourfold p99 at a billion holds was the host, not the size.** The probe of sorted pages had shown 14 to 21 µs for a group of four
+commands. It ran again with each group classified by whether it packed a page:
+
+| Design and holds | p99 of all groups, µs | Groups that pack a page | Their median | p99 of the others |
+|---|---|---|---|---|
+| Sorted pages, 100 million | 5.9 and 6.2 | 3.2% | 5.0 | 3.1 |
+| Sorted pages, a billion | 6.2 twice | 3.1% | 5.3 | 3.0 |
+| Packed rows, 100 million | 3.9 | | | |
+| Packed rows, a billion | 4.5 | | | |
+
+So that design's p99 is the time to pack one page, which does not depend on the size. That the earlier runs were slowed by other work is an
+inference; only the absence of the effect was measured. Packed rows have no such step.
+
+**A full index under churn** was the suspect for packed rows, because an erasure moves no entry back. After 60 million commands on 23 million holds, a table that is
+97% instead of 80% full took 398 instead of 346 ns per command, and 3.6 instead of 3.0 µs at p99. Nothing was changed.
+
+**Restart.** Of 41 s, about 23 load the snapshot at the disk's 1 GB/s and 18 replay the log. Of the 100 s of processor time, 38% index the
+partitions and 23% decode the rows, both in parallel. A save wrote 140 MB/s with a quarter of a core, so it waited for the shared disk.
+
+**A packed hold is not faster than a record** in a table that fits the caches: 375 against 337 ns per command with a million holds.
