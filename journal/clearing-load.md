@@ -37,7 +37,9 @@ are comparable. The goal is neither met nor refuted on an idle host.
 Validation now runs on up to 12 threads. The reader cuts the file into blocks of about 1 MiB at a line break with an even number of
 quotes before it, which is a row's end because the parser refuses any other quote. A block learns its first row number from its
 predecessor, and the hashes take the blocks in order, so the batch id and the reported row do not depend on the threads.
-The gain is not measured.
+Validation then took 1.6 to 2.7 s. The whole load took 12.2 and 13.5 s at a load average of 50 to 65, and 6.4 to 9.6 s later, so the
+host's other work decides more than the code does. The loader's one sending thread needs about 0.55 µs per row, which bounds the booking at about 5 s.
+Of 62 variants of a new sample, 30 gave the same batch id, 17 were refused with the cause, and 15 had changed values.
 
 Not tried: one session for each range of rows.
 
@@ -45,4 +47,8 @@ Not tried: one session for each range of rows.
 
 The gaps between the indexes of its own rows tell the loader how many entries others append, without any new request. Above
 1,000 entries/s it paces itself in bursts of at most 400 µs. An interval without a booked row at first counted as idle, which sent a whole
-window after each stall. The default of 100,000 rows/s is a guess; its effect on the latency of authorizations is not measured.
+window after each stall. The default of 100,000 rows/s is a guess.
+
+On a busy host, a load at that rate raised the p99 of the peak by 1.8 and 2.0 times, and at 30,000 rows/s by 1.5, 1.7 and 2.7 times. The goal is 1.5.
+In a first pair of runs, the p99 was 70 ms without the load and 8 ms with it. The noise thus exceeds the effect of the rate, so the default stays.
+No authorization was refused.

@@ -66,6 +66,11 @@ Filling through `flatlog bench` was too slow to repeat, so `state_generator` cal
 writes of 128 KiB, and 15.4 and 20.8 s with 1 MiB, so the gain of the larger writes is not established. A rebuild cannot be faster than its download at
 `catch_up_mib_per_s`, which is 7 s of the 12 to 15.
 
+With card holds, reading a rebuild's download once and writing a restore on a second thread were measured together. Restart, rebuild and restore
+took 8.4, 28.1 and 29.1 s in one run before, and 3.5 to 4.5, 15.7 to 16.1 and 14.9 to 19.7 s in three runs after. The restart's code had not changed, so
+the host's load explains a factor of two, and no gain is established. One run with `catch_up_mib_per_s=1024` took 6.1, 17.6 and 17.9 s, so the rate limit is not
+the only bound. Not tried: loading from the stream during the download, and encoding once for all replicas of a restore.
+
 SIGTERM ended a restore at once, a start in 0.1 s, and the load of a downloaded snapshot in 0.3 s.
 
 Not measured: a billion holds, the commit latency during saves on a quiet host, and the replay of 50 million entries.
