@@ -73,6 +73,7 @@ inline constexpr std::uint16_t kUnresponsiveVoterFlag = 256;  // A voter does no
 inline constexpr std::uint16_t kBacklogFlag = 512;  // In a TimeoutNow: it has an apply backlog with pending replies.
 // In an AppendRequest: the recipient is a learner without an incarnation record, so no directory of it has counted.
 inline constexpr std::uint16_t kNewMemberFlag = 1024;
+inline constexpr std::uint16_t kNoisyHostFlag = 2048;  // Its host pauses it too often for it to be the successor.
 
 enum class LogSpace : std::uint8_t {
   kAvailable,

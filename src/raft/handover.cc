@@ -5,8 +5,19 @@
 
 namespace flatlog {
 
+// The pauses of a leader are what handovers are for, and the budget limits those.
+void Raft::measure_host_noise(Nanoseconds elapsed_ns) {
+  const Nanoseconds timeout_ns = context_.options.handover_timeout_ns;
+  if (is_leader() || context_.options.is_observer || !context_.host_noise.record_cycle(elapsed_ns, timeout_ns)) return;
+  log_message(LogLevel::kWarning,
+              "replica {} is no successor while its host repeatedly pauses it for over handover_timeout_us={}",
+              context_.options.id, timeout_ns / kMicrosecond);
+}
+
 void Raft::run_handover() {
-  if (!silence_detector_.run_cycle() || context_.is_removed || !context_.is_verified() || !can_campaign()) return;
+  // The leader may not have seen kNoisyHostFlag yet.
+  if (!silence_detector_.run_cycle() || context_.has_noisy_host()) return;
+  if (context_.is_removed || !context_.is_verified() || !can_campaign()) return;
   log_message(LogLevel::kWarning, "replica {} takes over from replica {}, which a majority does not hear",
               context_.options.id, timer_.get_last_leader_id());
   context_.handover_budget.add_debt(HandoverBudget::kHandoverCostNs, context_.now_ns);

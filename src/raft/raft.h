@@ -207,6 +207,7 @@ class Raft {
   void handle_vote_response(const Peer& peer, const VoteResponse& response);
 
   // handover.cc
+  void measure_host_noise(Nanoseconds elapsed_ns);
   void run_handover();
   InputStatus handle_silence_frame(ReplicaId sender_id, Bytes frame);
   void handle_missing_entries(Bytes entries);

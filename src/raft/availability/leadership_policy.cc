@@ -90,7 +90,7 @@ const Peer* LeadershipPolicy::find_handover_successor(ReplicaId current_id) cons
   const Nanoseconds oldest_ns = context_.now_ns - 2 * context_.options.heartbeat_interval_ns;
   const auto is_suitable = [&](const Peer& peer, const PeerHealth& health) {
     return can_vote(peer, health) && health.can_store_entries() && health.apply == ApplyHealth::kCurrent &&
-           replicator_.get_progress(peer).last_response_ns >= oldest_ns;
+           replicator_.get_progress(peer).last_response_ns >= oldest_ns && !peer.header.has_flag(kNoisyHostFlag);
   };
   return find_best_voter(is_suitable, [&](const Peer& peer) {
     const PeerHealth health = health_.get_health(peer);

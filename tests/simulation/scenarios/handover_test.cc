@@ -44,6 +44,16 @@ class HandoverScenario : public Scenario {
     EXPECT_EQ(get_status(successor_id).term, term + 1);
   }
 
+  // Pauses each of `ids` for three timeouts, at different times, once per 200 ms.
+  void run_noise(const ReplicaIds& ids, int round_count) {
+    for (int round = 0; round < round_count; ++round) {
+      for (const ReplicaId id : ids) {
+        get_node(id).pause_process(3 * kTimeoutNs);
+        advance_time(200 * kMillisecond / static_cast<Nanoseconds>(ids.size()));
+      }
+    }
+  }
+
   void pause_leader(Nanoseconds duration_ns) { get_node(get_leader_id()).pause_process(duration_ns); }
 };
 
@@ -124,10 +134,10 @@ TEST_F(HandoverScenario, PauseOfTheFollowersOrOfAllHostsCausesNoHandover) {
 
 TEST_F(HandoverScenario, StallOfOnlyTheSequencerCausesAHandoverAfterAQuarterOfTheElectionTimeout) {
   start_with_handover();
-  const ReplicaId successor_id = get_successor_id();
   get_node(1).pause_sequencer(20 * kMillisecond);
   advance_time(kSecond);
   EXPECT_EQ(get_leader_id(), 1);
+  const ReplicaId successor_id = get_successor_id();
   get_node(1).pause_sequencer(kSecond);
   EXPECT_LE(measure_command_latency_ns(), 25 * kMillisecond + kMaxDelayNs);
   EXPECT_EQ(get_leader_id(), successor_id);
@@ -179,6 +189,26 @@ TEST_F(HandoverScenario, NeededHandoversAreSuspendedOnlyAfterThirteen) {
   }
   EXPECT_EQ(count, 13);
   EXPECT_GT(get_handover(get_leader_id()).suspension_ns, 0);
+}
+
+TEST_F(HandoverScenario, NoisyHostsHaveNoHandoverUntilTheyAreQuietAgain) {
+  start_with_handover();
+  const Term term = get_status(1).term;
+  run_noise({2, 3, 4, 5}, 3);
+  // Long enough for the budget to allow several handovers.
+  run_noise({1, 2, 3, 4, 5}, 100);
+  EXPECT_EQ(get_status(1).term, term);
+  EXPECT_EQ(get_successor_id(), 0);
+  advance_time(11 * kSecond);
+  expect_handover([&](ReplicaId) { pause_leader(40 * kMillisecond); });
+}
+
+TEST_F(HandoverScenario, OnlyQuietHostSucceedsANoisyLeader) {
+  start_with_handover();
+  run_noise({2, 3, 5}, 3);
+  EXPECT_EQ(get_successor_id(), 4);
+  run_noise({1, 2, 3, 5}, 20);
+  EXPECT_EQ(get_leader_id(), 4);
 }
 
 TEST_F(HandoverScenario, SuccessorIsInAnotherSiteIfTheClusterSurvivesTheLossOfTheLeaders) {
