@@ -109,6 +109,8 @@ class FuzzedReplica final : public RaftHost {
         return encode_struct(SilenceProbe{header, 1, ring_.get_entry_id(log_.get_commit_index()), 1});
       case PeerMessageType::kSilenceResponse:
         return encode_struct(SilenceResponse{header, take_value<std::uint8_t>(input), 1, 1});
+      case PeerMessageType::kDelayRequest:
+      case PeerMessageType::kDelayResponse:
       case PeerMessageType::kCommitNoticeResponse:
       case PeerMessageType::kTimeoutNow:
         break;

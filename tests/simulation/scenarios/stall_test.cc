@@ -166,7 +166,8 @@ TEST_P(StallScenario, LateClientRequests) {
   get_network().block_link(load_client_->get_host_id(), 1);
   run_load(kFaultNs);
   heal_network();
-  expect_stall(StallCause::kClientNetwork, {});
+  // It ends with the first retransmission after the fault, and those are up to 32 ms apart.
+  expect_stall(StallCause::kClientNetwork, {}, kFaultNs + 16 * kMillisecond, 20 * kMillisecond);
   // The later requests of each session wait for the retransmission of the lost ones.
   for (const Stall& stall : collect_new_stalls()) EXPECT_STREQ(get_name(stall.cause), "client_network");
 }
