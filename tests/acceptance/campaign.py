@@ -13,7 +13,7 @@ import tempfile
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from local_cluster import create_cluster
@@ -35,7 +35,8 @@ SETTINGS: dict[str, object] = {
     "max_holds": 400_000,
 }
 SPARE_SETTINGS: dict[str, object] = {f"replica.{replica_id}.founding_member": "false" for replica_id in (6, 7, 8)}
-SITE_SETTINGS: dict[str, object] = {
+# Three of the five voters can move to the spare replicas.
+STANDBY_SETTINGS: dict[str, object] = {
     f"replica.{replica_id}.site": "east" if replica_id < 6 else "west" for replica_id in (1, 2, 3, 6, 7, 8)
 }
 # Spare replicas would take the CPUs of the leader's client threads.
@@ -59,6 +60,17 @@ class RunOptions:
     fault_names: list[str] = field(default_factory=list)  # Empty: all kinds.
     has_product_clients: bool = False
     has_sites: bool = False
+    has_standby_site: bool = False
+
+
+def add_features_by_seed(options: RunOptions, seed: int) -> RunOptions:
+    """A third of the seeds have three sites, a third a standby site, and two of five the fast handover."""
+    if options.previous_executable or options.is_overloaded:
+        return options
+    settings: dict[str, object] = {"handover_timeout_us": 20_000} if seed % 5 < 2 else {}
+    is_free = not options.has_sites and not options.fault_names
+    return replace(options, settings=settings | options.settings, has_standby_site=is_free and seed % 3 == 2,
+                   has_sites=options.has_sites or (is_free and seed % 3 == 1))
 
 
 def build_command(program: str, *arguments: str) -> list[str]:
@@ -80,8 +92,9 @@ def record_run(options: RunOptions, directory: Path, seed: int) -> Path:
     settings = SETTINGS | (OVERLOAD_SETTINGS if options.is_overloaded else SPARE_SETTINGS) | options.settings
     if options.has_sites:
         init_options.append("--sites=a,b,c")
-    if "switch_site" in options.fault_names:
         settings = SITE_SETTINGS | settings
+    elif options.has_standby_site or "switch_site" in options.fault_names:
+        settings = STANDBY_SETTINGS | settings
     settings.setdefault("max_remembered_ids", 256)
     if not options.previous_executable:  # 0.3.0 refuses these keys.
         settings = {"max_card_records": CARD_RECORD_COUNTS[seed % 3], "id_retention_s": 2} | settings
@@ -139,7 +152,7 @@ def main() -> None:
     parser.add_argument("--previous-executable", type=Path, help="each run starts with a rolling upgrade from this one")
     parser.add_argument("--overload", action="store_true", help="dedicated threads and a query flood; needs 24 CPUs")
     parser.add_argument("--product-clients", action="store_true", help="also check the C library and the archiver")
-    parser.add_argument("--sites", action="store_true", help="three sites, of which one at a time is lost")
+    parser.add_argument("--sites", action="store_true", help="every run has three sites, and loses one at a time")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a key of cluster.toml")
     arguments = parser.parse_args()
     options = RunOptions(
@@ -151,7 +164,7 @@ def main() -> None:
     def check_seed(seed: int) -> bool:
         directory = Path(tempfile.mkdtemp(prefix=f"flatlog-acceptance-{seed}-", dir=arguments.directory))
         try:
-            history_path = record_run(options, directory, seed)
+            history_path = record_run(add_features_by_seed(options, seed), directory, seed)
             result = subprocess.run(build_command("checker.py", str(history_path)), stdout=subprocess.PIPE, check=True)
         except (RuntimeError, subprocess.CalledProcessError) as error:
             print(f"seed {seed} FAILED in {directory}: {error}", flush=True)

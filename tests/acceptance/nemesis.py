@@ -50,9 +50,12 @@ class Nemesis:
             "kill_during_catch_up": self.kill_during_catch_up,
             "drain": self.restart_drained_voters,
             "replace": self.run_replace_command,
-            "switch_site": self.switch_site,
             "revoke": self.revoke_certificate,
         }
+        if any(node.get("site") == "west" for node in cluster.file.nodes.values()):
+            # A replacement would use up a replica of that site.
+            del self.faults["replace"], self.faults["replace_member"]
+            self.faults["switch_site"] = self.switch_site
         if "site" in cluster.file.nodes[1]:
             self.faults["lose_site"] = self.lose_site
         if cluster.file.values.get("handover_timeout_us"):
@@ -171,8 +174,8 @@ class Nemesis:
     def lose_site(self) -> None:
         """Cuts off, freezes or kills the voters of one site. Afterwards, a voter of the highest priority must lead."""
         nodes = self.cluster.file.nodes
-        site = nodes[self.choose_voters(1)[0]]["site"]
-        node_ids = [each for each in self.cluster.voter_ids if nodes[each]["site"] == site]
+        site = nodes[self.choose_voters(1)[0]].get("site")
+        node_ids = [each for each in self.cluster.voter_ids if nodes[each].get("site") == site]
         method = self.random.choice(("partition", "pause", "kill"))
         if method == "partition":
             self.set_faults(node_ids, "--partition")
@@ -355,10 +358,10 @@ class Nemesis:
             self.exchange_voters(old_ids, new_ids, "replace", f"--replica={old_ids[0]}", f"--with={new_ids[0]}")
 
     def switch_site(self) -> None:
-        """Needs as many spare replicas in the site west as voters in the site east."""
+        """Moves the voters of the site east to the spare replicas, once."""
         old_ids, new_ids = ([each for each in node_ids if self.cluster.file.nodes[each].get("site") == site]
                             for node_ids, site in ((self.cluster.voter_ids, "east"), (self.spare_ids, "west")))
-        if new_ids and len(new_ids) == len(old_ids):
+        if old_ids:
             self.exchange_voters(old_ids, new_ids, "switch-site", "--from=east", "--to=west")
 
     def is_rejected_everywhere(self, certificate_name: str) -> bool:
@@ -401,6 +404,7 @@ def main() -> None:
             print(time.strftime("%H:%M:%S", time.gmtime()), names[-1], flush=True)
             nemesis.run_fault(names.pop())
         cluster.retry_admin_command("checksum")
+        cluster.wait_until(lambda: cluster.run_command("stalls").returncode == 0, "the replicas report their stalls")
         print("done", flush=True)
         sys.stdin.read()
 

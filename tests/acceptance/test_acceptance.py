@@ -42,6 +42,8 @@ def test_promises_hold_under_faults(tmp_path: Path, seed: int, fault_names: list
     assert len(checker.acknowledged) > 500
     assert {attempt.request_number > 0 for attempt, _ in checker.acknowledged} == {False, True}
     assert checker.log[-1].term > checker.log[0].term
+    if "switch_site" in fault_names:
+        assert all("is verified" in (tmp_path / f"node-{node_id}.log").read_text() for node_id in (6, 7, 8))
 
 
 def test_promises_hold_with_sites_and_fast_handovers(tmp_path: Path) -> None:
