@@ -77,8 +77,10 @@ class VoterExchange {
       return std::pair(view.is_working(each), each == view.get_leader().id);
     });
     const Membership& membership = view.get_membership();
+    // One voter above an even count tolerates one more failure, and a repeated command would refuse to give that up.
+    const bool has_spare_voter = membership.count_voters() % 2 == 0 && membership.count_voters() > 2;
     const bool is_turn = remaining_ids.size() > unpromoted_ids.size() ||
-                         (remaining_ids.size() == unpromoted_ids.size() && !view.is_working(id));
+                         (remaining_ids.size() == unpromoted_ids.size() && (has_spare_voter || !view.is_working(id)));
     const bool can_promote = !unpromoted_ids.empty() && membership.count_voters() < kMaxVoters &&
                              membership.find_member(unpromoted_ids.front()) != nullptr;
     return is_turn || !can_promote ? id : 0;

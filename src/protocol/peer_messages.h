@@ -74,6 +74,7 @@ inline constexpr std::uint16_t kBacklogFlag = 512;  // In a TimeoutNow: it has a
 // In an AppendRequest: the recipient is a learner without an incarnation record, so no directory of it has counted.
 inline constexpr std::uint16_t kNewMemberFlag = 1024;
 inline constexpr std::uint16_t kNoisyHostFlag = 2048;  // Its host pauses it too often for it to be the successor.
+inline constexpr std::uint16_t kRemovedFlag = 4096;    // It knows that its removal is committed.
 
 enum class LogSpace : std::uint8_t {
   kAvailable,

@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "operations/cluster_operator.h"
 #include "simulation/simulated_cluster.h"
 
 namespace flatlog {
@@ -15,6 +16,7 @@ enum class FaultSet : std::uint8_t {
   kBasic,
   kWithStorageFaults,   // Adds single slow writes, read errors, full snapshot volumes and missing volumes.
   kWithRecoveryFaults,  // Adds growth, shrinkage, permissions, repeated formats and several old disks.
+  kWithOperations,      // Has drains, revocations, replacements and site switches instead of single membership changes.
 };
 
 class FaultInjector {
@@ -46,6 +48,9 @@ class FaultInjector {
   void omit_clock_jumps() { jumps_clocks_ = false; }
   // Call before the first election. Blocks.
   void omit_founder();
+  // With FaultSet::kWithOperations, after stop_faults. Repeats the interrupted operation, and checks the results of
+  // all.
+  void finish_operations();
 
  private:
   static constexpr Nanoseconds kAdminTimeoutNs = 300 * kMillisecond;
@@ -71,6 +76,15 @@ class FaultInjector {
     Index end_index = 0;
   };
 
+  using Operation = std::function<void(ClusterOperator&)>;
+
+  // A replacement or site switch, which is repeated until it succeeds.
+  struct VoterExchange {
+    Operation operation;
+    std::set<ReplicaId> final_ids;
+    std::size_t min_voter_count = 0;
+  };
+
   Random& get_random() { return cluster_.get_scheduler().get_random(); }
   bool draw_chance(double probability) { return cluster_.get_scheduler().draw_chance(probability); }
   Nanoseconds draw_duration_ns();
@@ -81,7 +95,9 @@ class FaultInjector {
   void schedule_restart(SimulatedNode& node);
   void stop_node(SimulatedNode& node);
   void end_current_faults();
-  [[nodiscard]] std::size_t get_min_voter_count() const { return certain_voter_ids_.size(); }
+  [[nodiscard]] std::size_t get_min_voter_count() const {
+    return exchange_ ? exchange_->min_voter_count : certain_voter_ids_.size();
+  }
   [[nodiscard]] bool tolerates_losses(std::size_t loss_count, std::size_t voter_count) const;
   void forget_repaired_disks();
   [[nodiscard]] Index get_max_last_index() const;
@@ -140,7 +156,25 @@ class FaultInjector {
   void request_change(RequestType type, ReplicaId id);
   // Returns false, and does nothing, if that would exceed the fault bound.
   bool try_record_removal(SimulatedNode& node);
+  void record_removal(SimulatedNode& node);
   void update_history_limits();
+
+  // operation_faults.cc
+  void enable_operations();
+  void drain_node(SimulatedNode& node);
+  void revoke_certificate(SimulatedNode& node);
+  void replace_voter(SimulatedNode& node);
+  void switch_site(SimulatedNode& node);
+  // Blocks. Returns false if `operation` throws Error.
+  bool try_operation(std::string_view name, const Operation& operation);
+  void check_drain_leases();
+  ReplicaIds list_spare_ids();
+  // Does nothing if that would exceed the fault bound.
+  void plan_exchange(const std::set<ReplicaId>& final_ids, Operation operation);
+  void restart_exchange();
+  // Blocks. Returns whether no exchange is left.
+  bool try_exchange();
+  bool is_rejected(const CertificateStamp& certificate, ReplicaId id);
 
   // recovery_faults.cc
   void allow_bare_majority(SimulatedNode& node);
@@ -201,7 +235,10 @@ class FaultInjector {
   std::set<ReplicaId> fast_clock_ids_;
   std::map<std::uint64_t, std::function<void()>> pending_undos_;
   std::uint64_t undo_count_ = 0;
+  std::optional<VoterExchange> exchange_;
+  std::vector<CertificateStamp> revocations_;  // The acknowledged ones.
   std::list<Fiber> admin_fibers_;
+  std::optional<Fiber> exchange_fiber_;
 };
 
 }  // namespace flatlog

@@ -55,13 +55,17 @@ bool FaultInjector::try_record_removal(SimulatedNode& node) {
   forget_repaired_disks();
   const std::size_t voter_count = get_min_voter_count() - certain_voter_ids_.count(node.get_id());
   if (has_several_old_disks_ || !tolerates_losses(data_losses_.size(), voter_count)) return false;
+  record_removal(node);
+  update_history_limits();
+  return true;
+}
+
+void FaultInjector::record_removal(SimulatedNode& node) {
   has_requested_change_ = true;
   removal_targets_.insert(node.get_id());
   certain_voter_ids_.erase(node.get_id());
-  update_history_limits();
   // The cluster may outgrow the capacities of its current process.
   node.allow_error_exit("but this replica has");
-  return true;
 }
 
 void FaultInjector::update_history_limits() {

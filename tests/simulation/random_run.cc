@@ -83,6 +83,15 @@ void draw_placements(Random& random, ClusterOptions& options) {
   }
 }
 
+// The voters can move to the west, and those of a small cluster back again.
+void draw_standby_sites(Random& random, ClusterOptions& options) {
+  options.replica_count = draw_one_of(random, {1, 3, 3, 3, 5, 5});
+  options.spare_count = std::min<std::size_t>(2 * options.replica_count, 10 - options.replica_count);
+  options.sites.clear();
+  for (const char* site : {"east", "west", "east"})
+    options.sites.insert(options.sites.end(), options.replica_count, site);
+}
+
 // Open-loop traffic in bursts, from all clients.
 class Workload {
  public:
@@ -165,9 +174,10 @@ class RandomRun {
   RunSummary run_phases() {
     Scheduler& scheduler = cluster_.get_scheduler();
     const bool has_recovery_faults = fault_set_ == FaultSet::kWithRecoveryFaults;
+    const bool has_operations = fault_set_ == FaultSet::kWithOperations;
     if (has_recovery_faults && scheduler.draw_chance(0.25)) injector_->omit_founder();
     if (scheduler.draw_chance(0.8)) cluster_.wait_until([this] { return cluster_.find_leader() != 0; });
-    const int duration_factor = clock_injector_ ? 4 : (has_recovery_faults ? 2 : 1);
+    const int duration_factor = clock_injector_ ? 4 : (has_recovery_faults || has_operations ? 2 : 1);
     injector_->inject_faults(draw_one_of(scheduler.get_random(), {1, 2, 3}) * kSecond * duration_factor);
     datagram_injector_.reset();
     clock_injector_.reset();
@@ -320,6 +330,8 @@ class RandomRun {
     injector_->require_progress("every request has an outcome", [this] {
       return std::ranges::none_of(workload_.get_clients(), &SimulatedClient::get_unfinished_count);
     });
+    // The traffic may exceed the catch-up rate, and a learner that lags is rightly not promoted.
+    if (fault_set_ == FaultSet::kWithOperations) injector_->finish_operations();
     injector_->require_progress("a voter with the highest priority leads", [this] { return has_preferred_leader(); });
     commit_new_command();
     const Index index = commit_checkpoint();
@@ -390,6 +402,10 @@ RunSummary run_random_simulation(std::uint64_t seed, bool prints_log) {
   if (seed % 1'000'000 >= kHandoverSeedOffset && seed % 1'000'000 < kSiteSeedOffset) {
     options.config.handover_timeout_ns = draw_one_of(random, {2, 4, 10}) * kMillisecond;
     if (draw_one_of(random, {false, true})) draw_placements(random, options);
+  }
+  if (seed >= kFirstOperationSeed) {
+    draw_standby_sites(random, options);
+    return RandomRun(options, FaultSet::kWithOperations, false).run_phases();
   }
   if (seed >= kFirstClockFaultSeed) {
     // A spare has no anchor, so each election would count as one after a reboot.

@@ -13,6 +13,8 @@ inline constexpr std::uint64_t kFirstDatagramFaultSeed = 2'000'000;
 inline constexpr std::uint64_t kFirstRecoveryFaultSeed = 3'000'000;
 // From this seed on, they are longer, add the faults of clocks, and check how early a timeout may expire.
 inline constexpr std::uint64_t kFirstClockFaultSeed = 9'000'000;
+// From this seed on, they instead have two sites with spare replicas, and add the guarded operations.
+inline constexpr std::uint64_t kFirstOperationSeed = 20'000'000;
 // Within each million of seeds, those from this offset on treat the state machine as an embedded one.
 inline constexpr std::uint64_t kEmbeddedSeedOffset = 900'000;
 // From this offset to kEmbeddedSeedOffset, seeds without recovery faults count each move as a data loss.

@@ -65,6 +65,7 @@ class Admission {
   // Returns whether `quorum_size` voters other than `id` work and are not drained.
   [[nodiscard]] bool has_available_voters(ReplicaId id, std::size_t quorum_size) const;
   [[nodiscard]] Reason check_removal_beside_drains(ReplicaId id) const;
+  [[nodiscard]] Reason check_promotion_beside_drains(ReplicaId id) const;
   void admit_local_request(const Requester& requester, Bytes payload);
   [[nodiscard]] OverloadController::Request describe_load(const RequestRecord& record) const;
   // Returns false, after answering busy, if the request would wait too long.

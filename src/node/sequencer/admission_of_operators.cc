@@ -23,7 +23,8 @@ void Admission::admit_member_request(const Requester& requester, const MemberReq
     const bool has_address = request.address.port != 0 && !request.address.get_host().empty();
     reason = has_address ? raft_.add_learner(request.id, request.address) : Reason::kMalformedFrame;
   } else if (requester.type == RequestType::kPromoteLearner) {
-    reason = raft_.promote_learner(request.id);
+    reason = check_promotion_beside_drains(request.id);
+    if (reason == Reason::kNone) reason = raft_.promote_learner(request.id);
   } else if (requester.type == RequestType::kFixMembership) {
     reason = raft_.freeze_membership();
   } else {
@@ -74,6 +75,16 @@ Reason Admission::check_removal_beside_drains(ReplicaId id) const {
   return !has_other_drain || has_available_voters(id, (membership.count_voters() - 1) / 2 + 1)
              ? Reason::kNone
              : Reason::kReplicaNotCaughtUp;
+}
+
+// A drained learner may be stopped at any time, and its promotion can raise the quorum.
+Reason Admission::check_promotion_beside_drains(ReplicaId id) const {
+  const Membership& membership = log_.get_membership();
+  if (membership.find_member(id) == nullptr || membership.has_voter(id)) return Reason::kNone;
+  if (has_unapplied_operator_record()) return Reason::kChangeInProgress;
+  if (!is_drained(state_.get_operator_records().get_drain_leases(), id, raft_.get_log_time_ns())) return Reason::kNone;
+  return has_available_voters(id, (membership.count_voters() + 1) / 2 + 1) ? Reason::kNone
+                                                                           : Reason::kReplicaNotCaughtUp;
 }
 
 void Admission::admit_drain_request(const Requester& requester, const DrainRequest& request) {

@@ -170,14 +170,14 @@ WaitReason RecoveryQuorum::get_wait_reason() const {
   if (count_members([](const Peer& peer) { return peer.is_verified(); }) >= peers.get_quorum_size()) {
     // A later log can show that this replica is superseded, so that its owner lacks the majority that this one counts.
     const auto stays_unelected = [this](const Peer& peer) {
-      return peer.knows_later_log && peer.header.has_flag(kIsolatedFlag) && has_waited_for(peer);
+      return peer.knows_later_log && peer.header.has_flag(kIsolatedFlag | kRemovedFlag) && has_waited_for(peer);
     };
     return count_members(stays_unelected) > 0 ? WaitReason::kLaterLog : WaitReason::kElection;
   }
   if (context_.lacks_recorded_membership(context_.log.get_last_id())) return WaitReason::kLaterLog;
   const auto prevents_election = [this](const Peer& peer) {
     return peer.knows_later_log && belongs_in_set(peer) &&
-           (peer.header.is_disk_stalled != 0 || peer.header.has_flag(kIsolatedFlag));
+           (peer.header.is_disk_stalled != 0 || peer.header.has_flag(kIsolatedFlag | kRemovedFlag));
   };
   if (is_sufficient(set)) return count_members(prevents_election) > 0 ? WaitReason::kLaterLog : WaitReason::kElection;
   if (context_.has_heard_later_log(context_.log.get_last_id())) return WaitReason::kLaterLog;

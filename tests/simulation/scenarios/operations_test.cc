@@ -144,6 +144,32 @@ TEST_F(OperationsScenario, DrainsLeaveAMajorityAlsoAfterAnElection) {
   EXPECT_THAT(run_operation(make_drain(9)), HasSubstr("unknown_replica"));
 }
 
+TEST_F(OperationsScenario, DrainedLearnerIsPromotedOnlyIfTheOthersRemainAMajority) {
+  start_cluster({.replica_count = 3, .spare_count = 1});
+  start_nodes({4});
+  EXPECT_TRUE(send_member_request(1, RequestType::kAddLearner, 4).is_ok());
+  converge_cluster();
+  for (const ReplicaId id : {3, 4}) EXPECT_EQ(run_operation(make_drain(id)), "");
+  advance_time(kSecond);
+  EXPECT_EQ(send_member_request(1, RequestType::kPromoteLearner, 4).header.reason, Reason::kReplicaNotCaughtUp);
+  EXPECT_EQ(run_operation([](ClusterOperator& cluster) { undrain_replica(cluster, 3); }), "");
+  EXPECT_TRUE(send_member_request(1, RequestType::kPromoteLearner, 4).is_ok());
+}
+
+TEST_F(OperationsScenario, OutdatedVoterThatReachesOnlyRemovedReplicasReportsNoElection) {
+  start_cluster();
+  get_history().set_min_quorum_size(2);
+  crash_nodes({4});
+  for (const ReplicaId id : {5, 2, 4}) {
+    wait_until("the removal commits", [&] { return send_member_request(1, RequestType::kRemoveMember, id).is_ok(); });
+    wait_until("it knows its removal", [&] { return id == 4 || get_status(id).wait_reason == WaitReason::kRemoved; });
+  }
+  crash_nodes({1, 3});
+  start_nodes({4});
+  advance_time(3 * kSecond);
+  EXPECT_STREQ(get_name(get_status(4).wait_reason), "later_log");
+}
+
 TEST_F(OperationsScenario, OnlyOneOfTwoConcurrentDrainsPasses) {
   start_cluster({.replica_count = 3});
   stall_disks({2, 3}, 20 * kMillisecond);
@@ -246,6 +272,19 @@ TEST_F(OperationsScenario, InterruptedSwitchResumes) {
     repeat_under_faults(make_switch({"west"}), 6);
     EXPECT_THAT(list_members(), ElementsAre(4, 5, 6));
   }
+}
+
+TEST_F(OperationsScenario, SwitchToAnEvenCountResumesAfterEachStep) {
+  start_cluster({.replica_count = 3, .spare_count = 4, .sites = {"a", "a", "a", "b", "b", "b", "b"}});
+  start_spares(4, 4);
+  const auto count_voters = [&] { return get_status(wait_for_leader()).membership.count_voters(); };
+  for (int step = 0; step < 6; ++step) {
+    const std::size_t voter_count = count_voters();
+    const Fiber call(get_cluster().get_scheduler(), [&] { EXPECT_EQ(run_operation(make_switch({"b"})), ""); });
+    get_cluster().wait_until([&] { return count_voters() != voter_count; }, kSecond);
+  }
+  EXPECT_EQ(run_operation(make_switch({"b"})), "");
+  EXPECT_THAT(list_members(), ElementsAre(4, 5, 6, 7));
 }
 
 TEST_F(OperationsScenario, RevocationClosesConnectionsAndSurvivesInSnapshots) {
