@@ -90,7 +90,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, std::vector<SimulatedCli
     if (draw_chance(0.5)) max_duration_ns_ = std::max(max_duration_ns_, 3 * cluster_.get_config().recovery_timeout_ns);
     for (const ReplicaId id : certain_voter_ids_) old_images_[id] = cluster_.get_node(id).get_disk().copy_image();
   }
-  if (fault_set == FaultSet::kWithOperations) enable_operations();
+  enable_operations();
   for (SimulatedNode& node : cluster_.get_nodes()) {
     node.set_exit_callback([this, &node] {
       if (!is_stopped_ && draw_chance(0.3)) node.lose_power();

@@ -19,6 +19,7 @@ constexpr HostId kRevokedClientHostId = 400;
 }  // namespace
 
 void FaultInjector::enable_operations() {
+  if (fault_set_ != FaultSet::kWithOperations) return;
   std::erase_if(faults_, [](const Fault& fault) { return fault.inject == &FaultInjector::change_membership; });
   const std::size_t other_count = faults_.size();
   while (faults_.size() == other_count) {
