@@ -41,6 +41,38 @@ Go's `Client` still misses the 20 µs at 200,000/s (32 µs above C), and meets i
 milliseconds was not investigated. The spinning `EventLoop`s of all three languages are within the noise of each other
 (docs/c.md).
 
+## Many callers, and default flags
+
+Closed loops on a quiet 32-core machine, in thousands of commands per second, three alternating runs:
+
+| | C, 256 in flight | Java, 200 blocking threads | Go, 2,000 goroutines |
+|---|---|---|---|
+| Before | 126, 88, 122 | 61, 65, 81 | 370, 461, 468 |
+| Only the changes to the C library | 1,010, 1,106, 1,167 | 74, 76, 92 | 332, 460, 399 |
+| And those to the dispatchers | | 254, 308, 333 | 751, 741, 768 |
+
+With one caller, p50 was 89 to 111 µs before and 84 to 98 after in C, 109 to 132 and 110 to 115 in Java, and 129 to 140 and
+121 to 138 in Go.
+
+I expected the session's mutex to be the common cause, because waiters that sleep on it are woken one by one. That was
+mostly wrong: each language had its own serial step.
+
+- **C made one write per request.** The fourth and later submits of a burst now share writes. A caller with default flags has not
+  promised to poll, so a thread of the library sends the tail of a burst. Sparse requests are written as before.
+- **One read took at most 50 replies** with the default window. Buffers of 64 KiB alone raised C from 829 and 779 to 1,013 and 945
+  on a busy machine.
+- **A submit that finds the mutex locked now queues its request** for the holder. With the old dispatchers, the library's changes
+  gave Java 14 to 21% and Go nothing. The new dispatchers were not measured without it. The price is that a refusal can arrive as
+  a completion. The queue's limit first counted unfinished requests instead of free window slots, which gave even a single
+  thread such completions after a late reply.
+- **Java's dispatcher spent about 5 µs on each wake-up.** It now puts the answered calls in a queue, and each caller that wakes up
+  wakes two more. The dispatcher also empties the queue, so a stalled caller delays nobody. A fixed tree of wake-ups would.
+- **Go's dispatcher finished every call**, so four cores were as fast as nine. A new goroutine now finishes each batch of 32 or
+  more: 519, 579 and 608 against 475, 415 and 412 on a busy machine. Before that, the queue, a sharded table of calls and a
+  receive instead of a `select` had together raised it from 372.
+
+At a load average of 60, runs of one variant differed by a factor of two, so the first comparisons showed nothing.
+
 ## Smaller decisions
 
 - **Errors are a struct that the caller passes.** A thread-local last error does not work in Go, where a goroutine can change
@@ -57,5 +89,4 @@ milliseconds was not investigated. The spinning `EventLoop`s of all three langua
 
 Splitting the 5 s deadline between addresses would delay every dial by seconds, and a subscriber gives up sooner. Racing whole
 handshakes could open two peer connections, of which the loser might replace the winner at the other end. So C++ races only
-the TCP connects, 100 ms apart, and remembers which address to start with. Python, whose deadline is 300 ms and doubles,
-splits it and remembers the address that worked.
+the TCP connects, 100 ms apart, and remembers which address to start with.

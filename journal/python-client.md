@@ -1,6 +1,54 @@
 # Python client
 
+The package binds to the C library with `ctypes`. Up to version 0.3 it was a second implementation of the protocol, which
+the second half of this entry describes.
+
 ## Problem
+
+The second implementation had 1,988 transport lines, its own faults, no datagrams and no archives, and every fix to the
+subscriber had to be made twice. Its documented behavior under signals, forks and threads had to survive the change.
+
+## Binding
+
+| Question | Options | Choice |
+|---|---|---|
+| Calling C | A CPython extension could create completions about three times as fast (estimated, not built). It needs `Python.h` in every build and a second library in the wheel. | `ctypes`, with one call for each batch. One wheel serves every Python version. |
+| Keep-alives | A Python thread needs the interpreter lock, cannot start in an exit handler, and shares a lock with the calls. | The library's thread, with `FLATLOG_CLIENT_BACKGROUND_POLL`. It starts to poll only after the first request. |
+| A timeout that restarts on progress | With a timeout per request, the tail of a slow but advancing window fails. | No native timeout, and `flatlog_client_expire_requests` when the call ends. It also keeps the requests of an interrupted call from being retried later. |
+| Signals | A handler runs only between native calls, and a signal that another thread receives ends no system call. | Each native wait is at most 20 ms. |
+| An exception just after a native read | The count of the batch would be lost, which is a gap. | `list.extend(starmap(read, ...))` stores it without a bytecode in between, and the next call decodes the batch again. |
+| The logger `flatlog` | A callback would run on native threads, also during the interpreter's exit, and would discard a `KeyboardInterrupt`. | The library queues its messages, and each call forwards them. |
+| A `Config` object | A second way to configure the C library. | A temporary `cluster.toml`, unless the object equals its file. |
+
+Behavior that changed: the package needs Linux, and a compiler unless it comes as a wheel. It refuses unknown keys in
+`cluster.toml`, like the other clients. It has a connection to each replica. A renewed certificate is used after up to 0.5 s
+instead of at once.
+
+The scripted nodes of the tests had to follow the protocol more closely. They had sent one heartbeat and then nothing,
+notices without a checksum, and stale heartbeats that claimed to have the entries. The old subscriber accepted all three.
+One documented rule was missing in C++: that a new subscription does not wait again for the nodes of the last gap.
+
+## Speed
+
+Commands of 64 bytes per second, three alternating runs on a quiet 32-core machine, with the default window:
+
+| | Second implementation | Binding |
+|---|---|---|
+| 200,000 pipelined | 364,000, 354,000, 338,000 | 565,000, 915,000, 842,000 |
+| 200,000 subscribed | 708,000, 439,000, 376,000 | 1,127,000, 1,128,000, 1,131,000 |
+| One at a time, p50 in µs | 148, 124, 142 | 147, 111, 142 |
+
+On a busy Xeon the binding costs about 1.75 µs of CPU per command: 0.55 in the cycle collector, 0.45 to create the completion,
+0.25 to check and pack the request, and the rest in the library and the kernel. Two attempts on the first two parts failed:
+
+| Attempt | Thousands per second, without and with it |
+|---|---|
+| Decode a run of equal successes with `zip` and `starmap`, without a bytecode per command | Busy Xeon, median of 7: 579 and 580. In isolation it saved 0.2 to 0.3 µs. |
+| `PyObject_GC_UnTrack` on each completion, through `ctypes` | Busy Xeon, median of 11: 550 and 589. Quiet machine, 12 runs: 593 to 988 and 553 to 1,048. The call costs most of what it saves. |
+
+Both were removed. The runs in the first table still had the second. More needs an extension module.
+
+## The first implementation
 
 Python needs commands, queries and subscriptions with the guarantees of the C++ library. The client was written from
 the protocol documents alone, to test them. Every byte layout was right on the first run. The gaps were in behaviour:
@@ -8,7 +56,7 @@ which certificate fields to check, what to do with a `leader_id` that `cluster.t
 closing a connection at the first `not_leader` turns the other refusals into unknown outcomes, and that the log holds
 declined commands. They are now in the documents.
 
-## Design
+### Design
 
 - **The caller's thread does the I/O.** An I/O thread would add two interpreter-lock handovers to each call (reasoned,
   not built). The keep-alive thread has its own connection, so it shares no lock with calls and cannot use up their
@@ -21,7 +69,7 @@ declined commands. They are now in the documents.
 - **The timeout of a pipelined call restarts on progress.** A deadline for the whole call would depend on the list's
   length, and one per command would take a timeout per window when the cluster is down.
 
-## Speed
+### Speed
 
 The first run (load average 66) gave 167,000 commands/s pipelined, 838,000/s subscribed and 2,230,000/s from
 `flatlog tail`, so pipelining was the worst gap. Three variants ran alternately with builds paused, though the load

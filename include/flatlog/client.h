@@ -124,6 +124,8 @@ class EventLoop {
   virtual void close_session(SessionHandle session) = 0;
   // Also accepts a closed session.
   [[nodiscard]] virtual SessionState get_session_state(SessionHandle session) const = 0;
+  // Returns how many more requests of either kind fit in the session's windows, or 0 if it is closed.
+  [[nodiscard]] virtual std::size_t count_free_window_slots(SessionHandle session) const = 0;
 
   // Both copy the bytes. A session's requests are sent, and sent again, in the order of these calls.
   [[nodiscard]] virtual SubmitResult submit_command(SessionHandle session, Bytes command,

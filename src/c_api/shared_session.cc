@@ -212,7 +212,9 @@ void SharedSession::serve_submissions() {
 }
 
 void SharedSession::prepare_unlock() {
-  submissions_.set_max_count(is_shut_down_ ? 0 : window_size_ - std::min(unfinished_count_, window_size_));
+  const std::size_t free_count =
+      std::min(loop_->count_free_window_slots(session_), window_size_ - std::min(unfinished_count_, window_size_));
+  submissions_.set_max_count(is_shut_down_ ? 0 : free_count);
   if (is_flush_due_ && contender_count_ == 0) {
     flush_requests();
     last_submit_time_ns_ = last_write_time_ns_ = read_monotonic_ns();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "client/datagram_channel.h"
 #include "client/loop_context.h"
 #include "client/session_transport.h"
@@ -16,6 +18,9 @@ class ClientSession : public ListNode, public TimerNode {
   [[nodiscard]] SessionState get_state() const;
   [[nodiscard]] bool is_open() const { return lifecycle_ == Lifecycle::kOpen; }
   [[nodiscard]] bool has_all_standby_connections() const { return transport_.has_all_standby_connections(); }
+  [[nodiscard]] std::size_t count_free_window_slots() const {
+    return std::min(commands_.count_free_slots(), queries_.count_free_slots());
+  }
   [[nodiscard]] bool is_session_table_full() const { return is_session_table_full_; }
 
   // These four take effect at the next send_requests. `type` is kCommand or kQuery.

@@ -59,6 +59,11 @@ class PollingEventLoop final : public EventLoop {
     return session == nullptr ? SessionState::kClosed : session->get_state();
   }
 
+  [[nodiscard]] std::size_t count_free_window_slots(SessionHandle handle) const override {
+    const ClientSession* session = find_session(handle);
+    return session == nullptr || !session->is_open() ? 0 : session->count_free_window_slots();
+  }
+
   SubmitResult submit_command(SessionHandle handle, Bytes command, const RequestOptions& options) override {
     return submit_request(handle, RequestType::kCommand, command, options);
   }

@@ -84,6 +84,7 @@ class RequestWindow {
   explicit RequestWindow(std::size_t window_size) : window_size_(window_size), slots_(std::bit_ceil(window_size)) {}
 
   [[nodiscard]] bool is_full() const { return next_sequence_ - mark_ >= window_size_; }
+  [[nodiscard]] std::size_t count_free_slots() const { return window_size_ - (next_sequence_ - mark_); }
   // The lowest unfinished number.
   [[nodiscard]] Sequence get_mark() const { return mark_; }
 

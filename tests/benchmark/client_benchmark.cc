@@ -7,6 +7,7 @@
 #include <map>
 #include <random>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "flatlog/client.h"
@@ -121,13 +122,19 @@ void run_closed_loop(const char* config_path, std::uint64_t request_count) {
   const std::uint64_t first_account_id = std::uint64_t{std::random_device()()} << 16U;
   std::vector<Nanoseconds> submit_times_ns(request_count);
   std::vector<std::uint64_t> balances(request_count);
+  std::vector<std::uint64_t> waiting_tokens;
   std::vector<Nanoseconds> latencies_ns;
   std::uint64_t failure_count = 0;
   const auto submit_deposit = [&](std::uint64_t token) {
     std::array<std::byte, 64> command{};
     ledger::encode_request(ledger::make_deposit({}, first_account_id + token, 1), command);
     submit_times_ns[token] = read_clock_ns();
-    if (flatlog_client_submit(client, command.data(), command.size(), token, 0, 0) != 0) ++failure_count;
+    const std::int32_t reason = flatlog_client_submit(client, command.data(), command.size(), token, 0, 0);
+    if (reason == FLATLOG_REASON_WINDOW_FULL) {  // The reply to an earlier deposit is late.
+      waiting_tokens.push_back(token);
+    } else if (reason != FLATLOG_REASON_NONE) {
+      ++failure_count;
+    }
   };
   const Nanoseconds start_ns = read_clock_ns() + (kWarmupSeconds * kSecondNs);
   const Nanoseconds end_ns = start_ns + (kMeasuredSeconds * kSecondNs);
@@ -135,6 +142,7 @@ void run_closed_loop(const char* config_path, std::uint64_t request_count) {
   std::array<flatlog_completion, 256> completions;
   while (read_clock_ns() < end_ns) {
     const std::size_t count = flatlog_client_poll(client, completions.data(), completions.size(), kSecondNs);
+    for (const std::uint64_t token : std::exchange(waiting_tokens, {})) submit_deposit(token);
     for (const flatlog_completion& completion : std::span(completions).first(count)) {
       const Nanoseconds now_ns = read_clock_ns();
       flatlog_ledger_result result;

@@ -8,8 +8,8 @@ from . import native
 from .completion import Completion
 from .config import ConfigSource
 from .fork_detector import ForkDetector
-from .pipeline import Pipeline
-from .protocol import MAX_PAYLOAD_BYTES, MAX_WINDOW_SIZE, check_range
+from .pipeline import Pipeline, create_batch
+from .protocol import MAX_WINDOW_SIZE, check_range
 
 
 class Client:
@@ -79,7 +79,7 @@ class Client:
             # Two processes would use the same sequence numbers, and one's commands would be taken for retries.
             process_id = self._fork_detector.process_id
             raise ValueError(f"the client belongs to process {process_id}; create a new one after fork()")
-        payloads = _check_payloads(list(requests))
+        batch = create_batch(requests)
         timeout_s = self._timeout_s if timeout_s is None else _check_timeout(timeout_s)
         with self._lock:
             if self._is_in_call:
@@ -88,20 +88,11 @@ class Client:
                 self._is_in_call = True
                 if self._is_closed:
                     raise ValueError("the client is closed")
-                return self._pipeline.execute_requests(payloads, flags, timeout_s)
+                return self._pipeline.execute_requests(batch, flags, timeout_s)
             finally:
                 self._is_in_call = False
                 if self._is_closed:
                     self._pipeline.handle.close()
-
-
-def _check_payloads(payloads: list[bytes]) -> list[bytes]:
-    for payload_type in set(map(type, payloads)):
-        if not issubclass(payload_type, bytes):
-            raise TypeError(f"a command or query has type {payload_type.__name__}, expected bytes")
-    if (size_bytes := max(map(len, payloads), default=0)) > MAX_PAYLOAD_BYTES:
-        raise ValueError(f"a command or query has {size_bytes} bytes; the limit is {MAX_PAYLOAD_BYTES}")
-    return payloads
 
 
 def _check_timeout(timeout_s: float) -> float:

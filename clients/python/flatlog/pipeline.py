@@ -1,22 +1,43 @@
 """Passes lists of requests through the window of a native client."""
 
 import ctypes
+import io
 import time
 from array import array
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from itertools import accumulate
-from typing import cast
+from typing import NamedTuple, cast
 
 from . import native
 from .completion import Completion
 from .config import ConfigSource, call_with_config_path
 from .errors import FlatlogError
-from .protocol import Reason, Status
+from .protocol import MAX_PAYLOAD_BYTES, Reason, Status
 
 _POLL_CAPACITY = 256
 _THROTTLED_WAIT_S = 0.001
 _REASONS = {reason.value: reason for reason in Reason}
 _THROTTLED = Completion(Status.BUSY, reason=Reason.QUEUE_FULL)
+
+
+class Batch(NamedTuple):
+    """Request i consists of the bytes from offsets[i] to offsets[i + 1]."""
+
+    data: bytes
+    offsets: "array[int]"
+
+
+def create_batch(requests: Iterable[bytes]) -> Batch:
+    """Raises TypeError or ValueError for an invalid request."""
+    payloads = list(requests)
+    for payload_type in set(map(type, payloads)):
+        if not issubclass(payload_type, bytes):
+            raise TypeError(f"a command or query has type {payload_type.__name__}, expected bytes")
+    stream = io.BytesIO()  # bytes.join would allocate 80 bytes per request.
+    sizes_bytes = list(map(stream.write, payloads))
+    if (size_bytes := max(sizes_bytes, default=0)) > MAX_PAYLOAD_BYTES:
+        raise ValueError(f"a command or query has {size_bytes} bytes; the limit is {MAX_PAYLOAD_BYTES}")
+    return Batch(stream.getvalue(), array("Q", accumulate(sizes_bytes, initial=0)))
 
 
 class Pipeline:
@@ -36,13 +57,13 @@ class Pipeline:
         self._accepted_count = ctypes.c_size_t()
         self._may_have_requests = False
 
-    def execute_requests(self, payloads: list[bytes], flags: int, timeout_s: float) -> list[Completion]:
+    def execute_requests(self, batch: Batch, flags: int, timeout_s: float) -> list[Completion]:
         """Returns the completions in order. The timeout restarts whenever a request finishes."""
         if self._may_have_requests:  # A second exception has interrupted the cleanup below.
             self._discard_requests()
         try:
             self._may_have_requests = True
-            completions = self._exchange_requests(payloads, flags, timeout_s)
+            completions = self._exchange_requests(batch, flags, timeout_s)
             self._may_have_requests = False
         except BaseException:
             self._discard_requests()
@@ -50,9 +71,9 @@ class Pipeline:
         native.forward_log_messages()
         return completions
 
-    def _exchange_requests(self, payloads: list[bytes], flags: int, timeout_s: float) -> list[Completion]:
-        data, offsets = b"".join(payloads), array("Q", accumulate(map(len, payloads), initial=0))
-        offsets_address, request_count = offsets.buffer_info()[0], len(payloads)
+    def _exchange_requests(self, batch: Batch, flags: int, timeout_s: float) -> list[Completion]:
+        data, offsets = batch
+        offsets_address, request_count = offsets.buffer_info()[0], len(offsets) - 1
         completions: list[Completion | None] = [None] * request_count
         submitted_count = finished_count = polled_count = 0
         deadline_s = time.monotonic() + timeout_s

@@ -212,6 +212,16 @@ TEST_F(ClientSessionTest, LateReplyDoesNotCompleteAnotherRequest) {
   EXPECT_THAT(collect_completions(kSecond), IsEmpty());
 }
 
+TEST_F(ClientSessionTest, FreeWindowSlotsCountFromTheOldestUnfinishedRequest) {
+  open_ready_session({.window_size = 4});
+  submit_command("oldest");
+  submit_command("finished", {.timeout_ns = kMicrosecond});
+  wait_for_completion();
+  EXPECT_EQ(loop_->count_free_window_slots(session_), 2);
+  wait_for_completion();
+  EXPECT_EQ(loop_->count_free_window_slots(session_), 4);
+}
+
 TEST_F(ClientSessionTest, ExpiredRequestIsUnknownOnlyIfItWasSent) {
   open_ready_session();
   submit_command("sent");
