@@ -76,6 +76,8 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 - [C, Java and Go clients](language-clients.md)
 - [Python client](python-client.md)
 - [Serving and fetching the stream](stream.md)
+- [One stream for every reader](one-stream.md)
+- [Query results of up to 64 KiB](long-query-results.md)
 - [The output path of `flatlog tail`](tail-output.md)
 - [Results and expiries for consumers](audit.md)
 - [When an observer counts as healthy](observer-source-age.md)

@@ -18,4 +18,5 @@ looked like the end of a partition. In the simulator, 21 of 22 cases with dials 
 **Fix.** Until the outage ends, a subscriber gives a node that has answered twice as long for its first input as that answer took. The
 limit is forgotten with the outage, so that it cannot delay a later failover.
 
-**Test.** `ReconnectedReaderTest.GapIsReportedAlthoughEveryDialExceedsTheSilenceTimeout`: 38 of 38 cases report the gap.
+**Test.** `ReconnectedReaderTest.GapIsReportedAlthoughEveryDialExceedsTheSilenceTimeout`: 38 of 38 cases report the gap. Through a proxy with a
+round trip of 360 ms, with TLS and a paused observer, 4 of 4 readers got the gap after 17 to 18 s; those of 0.3.0 all got `ClusterUnavailable`.
