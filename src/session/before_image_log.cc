@@ -63,7 +63,7 @@ void BeforeImageLog::Recorder::start_recording() {
 
 [[gnu::flatten]] void BeforeImageLog::Recorder::record_rows(std::size_t first_index, std::size_t row_count) {
   const SlotMask recording_mask = log_.recording_mask_.load(std::memory_order_acquire);
-  if (recording_mask == 0) {
+  if ((recording_mask & ~finished_mask.load(std::memory_order_acquire)) == 0) {
     table.recorder = nullptr;
     return;
   }
@@ -179,7 +179,9 @@ void BeforeImageLog::clear_stores(Slot& slot) {
 BeforeImageLog::View::~View() {
   const auto other_slots = static_cast<SlotMask>(~get_slot_mask(slot_));
   log_.recording_mask_ &= other_slots;
-  for (const Recorder& recorder : log_.recorders_) {
+  for (Recorder& recorder : log_.recorders_) {
+    recorder.finished_mask &= other_slots;
+    recorder.released_counts[slot_] = 0;
     for (std::atomic<SlotMask>& mask : recorder.released_masks) mask &= other_slots;
   }
   const std::scoped_lock lock(log_.mutex_);
@@ -235,9 +237,12 @@ void BeforeImageLog::View::copy_rows(const TableStorage& table, std::size_t firs
 void BeforeImageLog::View::release_blocks(const TableStorage& table, std::size_t begin_block, std::size_t end_block) {
   if (retains_rows_) return;
   const std::size_t table_number = find_table(table);
+  Recorder& recorder = log_.recorders_[table_number];
+  const SlotMask slot_mask = get_slot_mask(slot_);
   for (std::size_t block = begin_block; block < end_block; ++block) {
-    log_.recorders_[table_number].released_masks[block] |= get_slot_mask(slot_);
+    if ((recorder.released_masks[block].fetch_or(slot_mask) & slot_mask) == 0) ++recorder.released_counts[slot_];
   }
+  if (recorder.released_counts[slot_] == recorder.released_masks.size()) recorder.finished_mask |= slot_mask;
   const std::scoped_lock lock(log_.mutex_);
   collect_table(table_number).clear_blocks(begin_block, end_block);
 }

@@ -95,7 +95,9 @@ class BeforeImageLog {
     void start_recording();
 
     TableStorage& table;
-    std::span<std::atomic<SlotMask>> released_masks;  // By block: the views that do not need it.
+    std::span<std::atomic<SlotMask>> released_masks;        // By block: the views that do not need it.
+    std::atomic<SlotMask> finished_mask = 0;                // The views that need no block.
+    std::array<std::size_t, kSlotCount> released_counts{};  // By slot, for the reader of its view.
 
    private:
     BeforeImageLog& log_;

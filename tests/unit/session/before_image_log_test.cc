@@ -82,6 +82,26 @@ TEST_F(BeforeImageLogTest, LaterViewReplacesAPendingOneButNotOneThatIsBeingRead)
   EXPECT_EQ(log->take_view(kChecksum), nullptr);
 }
 
+TEST_F(BeforeImageLogTest, TableIsRecordedUntilEveryViewHasReleasedAllOfIt) {
+  create_log();
+  for (int round = 0; round < 2; ++round) {
+    const std::vector<TestRow> rows = copy_live_rows();
+    log->open_view(kSnapshot);
+    log->open_view(kChecksum);
+    const auto first_view = log->take_view(kSnapshot);
+    const auto second_view = log->take_view(kChecksum);
+    first_view->release_table(table);
+    for (int count = 0; count < 4; ++count) second_view->release_rows(table, kTableBlockRowCount, kRowCount);
+    write_row(7);
+    TestRow row{};
+    second_view->read_rows(table, 7, std::span(&row, 1));
+    EXPECT_EQ(row, rows[7]);
+    second_view->release_table(table);
+    write_row(7);
+    EXPECT_EQ(table.get_storage().recorder, nullptr);
+  }
+}
+
 TEST_F(BeforeImageLogTest, FullQueueOrHeapAbortsTheViewAndTheNextOneWorks) {
   create_log({.queue_bytes = 4 * kKibibyte, .heap_bytes = 16 * kKibibyte});
   for (const bool collects_images : {false, true}) {
