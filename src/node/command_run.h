@@ -11,32 +11,10 @@ namespace flatlog {
 
 inline constexpr std::size_t kMaxRunLength = 32;
 
-// A run is a RequestRecord, and for each command this header, the payload, and padding to a multiple of 8 bytes.
-struct RunCommandHeader {
-  std::uint32_t payload_checksum = 0;
-  std::uint32_t payload_size_bytes = 0;
-};
-
-struct RunCommand {
-  std::uint32_t payload_checksum = 0;
-  Bytes payload;
-};
-
-// Every command from a connection is in a run, which may have no other.
+// Every command from a connection is in a run, which may have no other. A run is a RequestRecord, followed by entries
+// in wire format whose headers have only the fields that Raft::append_commands needs.
 inline bool is_command_run(const Requester& requester) {
   return requester.type == RequestType::kCommand && !requester.is_datagram();
-}
-
-constexpr std::size_t get_run_command_size(std::size_t payload_size_bytes) {
-  return sizeof(RunCommandHeader) + round_up(payload_size_bytes, 8);
-}
-
-// Removes the first command from `commands`, which is the part of a run after its RequestRecord.
-inline RunCommand take_run_command(Bytes& commands) {
-  const auto header = load_struct<RunCommandHeader>(commands);
-  const Bytes payload = commands.subspan(sizeof(header), header.payload_size_bytes);
-  commands = commands.subspan(get_run_command_size(payload.size()));
-  return {header.payload_checksum, payload};
 }
 
 // The producer's side of a client agent's request queue.
@@ -51,7 +29,7 @@ class RequestWriter {
       run_ = nullptr;
       return queue_.push_record(record, payload);
     }
-    const std::size_t size_bytes = get_run_command_size(payload.size());
+    const std::size_t size_bytes = get_entry_size(payload.size());
     MutableBytes output = continues_run(record) ? queue_.extend_record(run_, size_bytes) : MutableBytes();
     if (output.empty()) {
       output = queue_.append_record(sizeof(record) + size_bytes);
@@ -61,9 +39,13 @@ class RequestWriter {
     } else {
       ++run_->requester.request_count;
     }
-    store_struct(output,
-                 RunCommandHeader{compute_payload_checksum(payload), static_cast<std::uint32_t>(payload.size())});
-    copy_bytes(output.subspan(sizeof(RunCommandHeader)), payload);
+    store_struct(output.last(8), std::uint64_t{0});
+    store_header(output, {.session_id = record.requester.session_id,
+                          .sequence = record.requester.sequence,
+                          .payload_checksum = compute_payload_checksum(payload),
+                          .payload_size_bytes = static_cast<std::uint16_t>(payload.size()),
+                          .type = EntryType::kCommand});
+    copy_bytes(output.subspan(sizeof(EntryHeader)), payload);
     return true;
   }
 

@@ -110,6 +110,12 @@ inline std::array<std::uint64_t, 8> encode_header(const EntryHeader& header) {
               shift(header.reserved[1], 48) | shift(header.reserved[2], 56)};
 }
 
+inline void store_header(MutableBytes output, const EntryHeader& header) {
+  const std::array<std::uint64_t, 8> words = encode_header(header);
+#pragma GCC unroll 8
+  for (std::size_t index = 0; index < words.size(); ++index) store_struct(output.subspan(8 * index, 8), words[index]);
+}
+
 [[gnu::flatten]] inline std::uint64_t compute_entry_checksum(const EntryHeader& header,
                                                              std::uint64_t previous_checksum) {
   return compute_checksum(view_bytes(encode_header(header)).subspan(sizeof(header.checksum)), previous_checksum);

@@ -43,26 +43,6 @@ void EntryRing::preload_entries(Index first_index, std::size_t entry_count) cons
   }
 }
 
-void EntryRing::append_entries(Bytes entries) {
-  CHECK_LE(entries.size(), kMaxAppendedBytes);
-  if (end_position_ + entries.size() - first_position_ > capacity_bytes_) evict_entries(entries.size());
-  const std::size_t offset = get_offset(end_position_);
-  copy_bytes(buffer_.subspan(offset), entries);
-  if (offset + entries.size() > capacity_bytes_) copy_bytes(buffer_, entries.subspan(capacity_bytes_ - offset));
-
-  Index index = last_id_.index;
-  const std::uint64_t start_position = end_position_;
-  for (std::size_t size_bytes = 0; size_bytes < entries.size();) {
-    size_bytes += get_entry_size(load_payload_size(entries.subspan(size_bytes)));
-    get_position_slot(++index + 1).store(start_position + size_bytes, std::memory_order_relaxed);
-  }
-  end_position_ += entries.size();
-  last_id_ = get_entry(index).get_id();
-  CHECK(last_id_.index == index && get_position(index + 1) == end_position_);
-  prefetcher_.prefetch_range(buffer_.first(capacity_bytes_), end_position_, end_position_ + capacity_bytes_);
-  prefetch_for_write(&get_position_slot(index + kPositionPrefetchDistance));
-}
-
 Index EntryRing::find_last_fitting(Index first_index, Index last_index, std::size_t size_bytes) const {
   if ((last_index + 1 - first_index) * kMaxEntryBytes <= size_bytes) return last_index;
   const std::uint64_t start_position = get_position(first_index);

@@ -92,8 +92,10 @@ class EntryRing {
   // Precondition: `header` is complete and follows the last entry, and get_free_bytes() suffices.
   void append_entry(const EntryHeader& header, Bytes payload);
 
-  // The same for whole entries in wire format. Precondition: they take at most kMaxAppendedBytes.
-  void append_entries(Bytes entries);
+  // The same for whole entries in wire format, with one copy. `edit_header` gets the header of each, and the bytes of
+  // its copy. Precondition: the entries take at most kMaxAppendedBytes.
+  template <typename Function>
+  void append_entries(Bytes entries, Function edit_header);
 
   // Makes the appended entries visible to other threads.
   void publish_entries() {
@@ -157,9 +159,7 @@ inline void EntryRing::append_entry(const EntryHeader& header, Bytes payload) {
   const std::size_t offset = get_offset(end_position_);
   const MutableBytes slot = buffer_.subspan(offset, size_bytes);
   store_struct(slot.last(8), std::uint64_t{0});
-  const std::array<std::uint64_t, 8> words = encode_header(header);
-#pragma GCC unroll 8
-  for (std::size_t index = 0; index < words.size(); ++index) store_struct(slot.subspan(8 * index, 8), words[index]);
+  store_header(slot, header);
   copy_bytes(slot.subspan(sizeof(EntryHeader)), payload);
   if (offset + size_bytes > capacity_bytes_) copy_bytes(buffer_, slot.subspan(capacity_bytes_ - offset));
 
@@ -168,6 +168,33 @@ inline void EntryRing::append_entry(const EntryHeader& header, Bytes payload) {
   get_position_slot(header.index + 1).store(end_position_, std::memory_order_relaxed);
   prefetcher_.prefetch_range(buffer_.first(capacity_bytes_), end_position_, end_position_ + capacity_bytes_);
   __builtin_prefetch(&get_position_slot(header.index + kPositionPrefetchDistance), 1);
+}
+
+template <typename Function>
+void EntryRing::append_entries(Bytes entries, Function edit_header) {
+  CHECK_LE(entries.size(), kMaxAppendedBytes);
+  if (end_position_ + entries.size() - first_position_ > capacity_bytes_) evict_entries(entries.size());
+  const std::size_t offset = get_offset(end_position_);
+  const MutableBytes output = buffer_.subspan(offset, entries.size());
+  copy_bytes(output, entries);
+
+  Index index = last_id_.index;
+  const std::uint64_t start_position = end_position_;
+  const std::span<std::atomic<std::uint64_t>> positions = positions_;  // The stores would force reloads of a member.
+  for (std::size_t size_bytes = 0; size_bytes < entries.size();) {
+    const auto header = load_struct<EntryHeader>(entries.subspan(size_bytes));
+    edit_header(header, output.subspan(size_bytes, sizeof(header)));
+    size_bytes += get_entry_size(header.payload_size_bytes);
+    positions[(++index + 1) & (positions.size() - 1)].store(start_position + size_bytes, std::memory_order_relaxed);
+  }
+  if (offset + output.size() > capacity_bytes_) copy_bytes(buffer_, output.subspan(capacity_bytes_ - offset));
+
+  end_position_ += entries.size();
+  const EntryHeader& last = get_header(index);
+  last_id_ = {last.index, last.term, last.checksum};
+  CHECK(last.index == index && get_position(index + 1) == end_position_);
+  prefetcher_.prefetch_range(buffer_.first(capacity_bytes_), end_position_, end_position_ + capacity_bytes_);
+  prefetch_for_write(&get_position_slot(index + kPositionPrefetchDistance));
 }
 
 }  // namespace flatlog

@@ -163,6 +163,11 @@ class Raft {
     return context_.append_entry(fields, payload);
   }
   Index append_entry(EntryType type, Bytes payload = {});
+  // The same for commands in wire format that have the same `mark`, and take at most EntryRing::kMaxAppendedBytes.
+  void append_commands(Bytes entries, Sequence mark) {
+    CHECK(is_leader());
+    context_.append_commands(entries, mark);
+  }
 
  private:
   [[nodiscard]] Leader& get_leader() { return std::get<Leader>(role_); }

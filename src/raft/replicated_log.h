@@ -75,10 +75,11 @@ class ReplicatedLog {
     last_timestamp_ns_ = header.timestamp_ns;
     if (header.type != EntryType::kCommand) apply_control_entry(header, payload);
   }
-  // The same for a result of find_verified_commands that is not empty. Within a term, no entry states a higher commit
+  // The same for one or more commands of one term, as in EntryRing::append_entries. None of them states a higher commit
   // index than the last.
-  void append_commands(Bytes entries) {
-    ring_.append_entries(entries);
+  template <typename Function>
+  void append_commands(Bytes entries, Function edit_header) {
+    ring_.append_entries(entries, edit_header);
     const EntryHeader& last = ring_.get_header(get_last_index());
     advance_commit(last.index - last.commit_distance);
     last_timestamp_ns_ = last.timestamp_ns;

@@ -58,9 +58,9 @@ bool Admission::is_unconfirmed_tail_too_long(std::size_t added_bytes) const {
          size_bytes - (2 * get_max_unstorable_bytes(size_bytes));
 }
 
-// Returns why an entry does not fit after `preceding_count` more entries of any size, or kNone.
-Reason Admission::check_space(std::size_t payload_size_bytes, std::size_t preceding_count) const {
-  const std::size_t preceding_bytes = preceding_count * kMaxEntryBytes;
+// Returns why an entry does not fit after `preceding_count` more entries of `preceding_bytes` in all, or kNone.
+Reason Admission::check_space(std::size_t payload_size_bytes, std::size_t preceding_count,
+                              std::size_t preceding_bytes) const {
   if (!raft_.has_room_for(payload_size_bytes, preceding_bytes)) return Reason::kRingFull;
   if (is_unconfirmed_tail_too_long(preceding_bytes)) return Reason::kRingFull;
   const bool is_full = is_log_full(replica_.ring.get_bytes_after(durable_index_) + preceding_bytes) ||
@@ -106,8 +106,8 @@ OverloadController::Request Admission::describe_load(const RequestRecord& record
           .is_query = record.requester.type == RequestType::kQuery};
 }
 
-bool Admission::check_overload(const RequestRecord& record) {
-  const Index in_flight_count = log_.get_last_index() - state_.get_applied_id().index;
+bool Admission::check_overload(const RequestRecord& record, std::size_t preceding_count) {
+  const Index in_flight_count = log_.get_last_index() + preceding_count - state_.get_applied_id().index;
   if (overload_.try_admit_request(describe_load(record), in_flight_count, now_ns_)) return true;
   replies_.send_reply(record.requester, Status::kBusy, Reason::kQueueFull);
   return false;
@@ -121,10 +121,13 @@ std::size_t Admission::admit_group(RecordQueue& queue) {
     queue.pop_record();
     const Requester& requester = RecordQueue::get_header<RequestRecord>(group_[count]).requester;
     request_count += requester.request_count;
-    if (raft_.is_leader()) state_.get_sessions().prefetch_window_slot(requester.session_id, requester.sequence);
+    if (raft_.is_leader())
+      state_.get_sessions().prefetch_window_slot(requester.session_id,
+                                                 requester.sequence + requester.request_count - 1);
     if (requester.is_datagram()) orderer_.prefetch_channel(requester);
   }
-  has_group_space_ = raft_.is_leader() && check_space(kMaxCommandBytes, request_count - 1) == Reason::kNone;
+  has_group_space_ = raft_.is_leader() && check_space(kMaxCommandBytes, request_count - 1,
+                                                      (request_count - 1) * kMaxEntryBytes) == Reason::kNone;
   admits_commands_ = is_serving();
   std::size_t admitted_bytes = 0;
   for (const Bytes bytes : std::span(group_).first(count)) {
@@ -147,38 +150,56 @@ std::size_t Admission::admit_group(RecordQueue& queue) {
 }
 
 void Admission::admit_run(RequestRecord record, Bytes commands) {
-  record.requester.request_count = 1;
-  while (!commands.empty()) {
+  Requester& requester = record.requester;
+  requester.request_count = 1;
+  while (const std::optional<Entry> command = take_entry(commands)) {
     const Index previous_index = log_.get_last_index();
-    const RunCommand command = take_run_command(commands);
-    record.requester.payload_checksum = command.payload_checksum;
-    admit_record(record, command.payload);
-    ++record.requester.sequence;
-    if (!commands.empty() && log_.get_last_index() != previous_index) extend_run(record, commands);
+    requester.payload_checksum = command->header.payload_checksum;
+    admit_record(record, command->payload);
+    const Sequence first_sequence = requester.sequence++;
+    if (log_.get_last_index() == previous_index) continue;
+    Session& session = *state_.get_sessions().find_session(requester.session_id);
+    for (bool may_extend = requester.sequence == session.admitted_end_sequence; may_extend && !commands.empty();) {
+      may_extend = extend_run(session, record, commands);
+    }
+    record_last_command(session, first_sequence + (log_.get_last_index() - previous_index) - 1);
   }
 }
 
-[[gnu::flatten]] void Admission::extend_run(RequestRecord& record, Bytes& commands) {
+[[gnu::flatten]] bool Admission::extend_run(Session& session, RequestRecord& record, Bytes& commands) {
   Requester& requester = record.requester;
-  const SessionTable& sessions = state_.get_sessions();
-  Session& session = *sessions.find_session(requester.session_id);
   const Sequence first_sequence = requester.sequence;
-  if (first_sequence != session.admitted_end_sequence) return;
-  const Sequence mark = session.admitted_mark;
-  const Sequence end_sequence = std::min(mark + session.replicated.window_size, kEndSequence);
-  const Index previous_index = log_.get_last_index();
-  for (bool is_refused = false; !is_refused && !commands.empty() && requester.sequence < end_sequence;
-       ++requester.sequence) {
-    const RunCommand command = take_run_command(commands);
-    requester.payload_checksum = command.payload_checksum;
-    is_refused = !check_role(requester, command.payload) || !reserve_space(requester, command.payload.size()) ||
-                 !check_overload(record);
-    if (!is_refused) append_command(requester, mark, command.payload);
+  const Sequence end_sequence = std::min(session.admitted_mark + session.replicated.window_size, kEndSequence);
+  const Bytes candidates = commands.first(std::min(commands.size(), EntryRing::kMaxAppendedBytes));
+  if (!has_group_space_ &&
+      check_space(0, candidates.size() / sizeof(EntryHeader), candidates.size()) != Reason::kNone) {
+    return false;
   }
-  const std::size_t count = log_.get_last_index() - previous_index;
-  session.admitted_end_sequence = first_sequence + count;
-  sessions.get_window_slot(session, first_sequence + count - 1).admitted_index = log_.get_last_index();
+  // Another core wrote them, and the loop below would miss on one header after the other.
+  for (std::size_t offset = 0; offset < candidates.size(); offset += kCacheLineBytes) {
+    load_optimistically<std::uint8_t>(&candidates[offset]);
+  }
+  const bool is_overloaded = overload_.is_overloaded();
+  std::size_t count = 0;
+  std::size_t size_bytes = 0;
+  std::size_t refused_bytes = 0;
+  for (Bytes rest = candidates; first_sequence + count < end_sequence; ++count) {
+    const std::optional<Entry> command = take_entry(rest);
+    if (!command || !has_required_role(requester, command->payload)) break;
+    requester.sequence = first_sequence + count;
+    if (is_overloaded && !check_overload(record, count)) {
+      refused_bytes = get_entry_size(command->payload.size());
+      break;
+    }
+    size_bytes = candidates.size() - rest.size();
+  }
+  requester.sequence = first_sequence + count + (refused_bytes != 0 ? 1 : 0);
+  commands = commands.subspan(size_bytes + refused_bytes);
+  if (count == 0) return false;
+  raft_.append_commands(candidates.first(size_bytes), session.admitted_mark);
+  session.admitted_end_sequence += count;
   replies_.extend_deferred_run(count);
+  return refused_bytes == 0;
 }
 
 void Admission::admit_datagram_request(Bytes record) {
@@ -303,10 +324,13 @@ void Admission::admit_command(const RequestRecord& record, Session& session, Byt
     return replies_.send_reply(requester, Status::kBusy, Reason::kWindowFull);
   }
   const SessionTable& sessions = state_.get_sessions();
-  WindowSlot& slot = sessions.get_window_slot(session, sequence);
-  if (sessions.find_result(session, sequence) != nullptr) return replies_.send_result(requester, slot);
+  // A new number needs no load of its slot, which would miss the cache.
+  const WindowSlot* slot = sequence < session.end_sequence ? sessions.find_result(session, sequence) : nullptr;
+  if (slot != nullptr) return replies_.send_result(requester, *slot);
   const bool is_appended = is_in_flight(session, sequence);
-  if (!is_appended && !check_role(requester, payload)) return;
+  if (!is_appended && !has_required_role(requester, payload)) {
+    return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kPermissionDenied);
+  }
   if (requester.is_datagram() && (requester.is_repeat != 0 || !replies_.has_room_for_datagram())) {
     // A repeat that is not in the log was refused the first time, and stays refused. One that is gets the first's
     // reply.
@@ -318,28 +342,24 @@ void Admission::admit_command(const RequestRecord& record, Session& session, Byt
   if (!reserve_space(requester, payload.size()) || !check_overload(record)) return;
   session.admitted_mark = mark;
   session.admitted_end_sequence = std::max(session.admitted_end_sequence, sequence + 1);
-  slot.admitted_index = append_command(requester, mark, payload);
-  defer_appended(requester, slot.admitted_index);
+  defer_appended(requester, raft_.append_entry({.session_id = requester.session_id,
+                                                .sequence = sequence,
+                                                .payload_checksum = requester.payload_checksum,
+                                                .mark_distance = static_cast<std::uint16_t>(sequence - mark),
+                                                .type = EntryType::kCommand},
+                                               payload));
+  if (!is_command_run(requester)) record_last_command(session, sequence);
 }
 
-Index Admission::append_command(const Requester& requester, Sequence mark, Bytes payload) {
-  return raft_.append_entry({.session_id = requester.session_id,
-                             .sequence = requester.sequence,
-                             .payload_checksum = requester.payload_checksum,
-                             .mark_distance = static_cast<std::uint16_t>(requester.sequence - mark),
-                             .type = EntryType::kCommand},
-                            payload);
+void Admission::record_last_command(const Session& session, Sequence sequence) {
+  state_.get_sessions().get_window_slot(session, sequence).admitted_index = log_.get_last_index();
 }
 
-bool Admission::check_role(const Requester& requester, Bytes command) {
+bool Admission::has_required_role(const Requester& requester, Bytes command) const {
   if (requester.withheld_roles == 0) return true;
   const auto get_required_role = state_.get_type().get_required_role;
-  if (get_required_role == nullptr ||
-      (requester.withheld_roles & static_cast<std::uint8_t>(get_required_role(command))) == 0) {
-    return true;
-  }
-  replies_.send_reply(requester, Status::kInvalidRequest, Reason::kPermissionDenied);
-  return false;
+  return get_required_role == nullptr ||
+         (requester.withheld_roles & static_cast<std::uint8_t>(get_required_role(command))) == 0;
 }
 
 // Returns whether the command is appended, and not yet applied. A command inside a run is found through the slot of the
@@ -378,7 +398,7 @@ void Admission::admit_registration(const Requester& requester, std::uint64_t ide
 }
 
 bool Admission::reserve_space(const Requester& requester, std::size_t payload_size_bytes) {
-  const Reason reason = has_group_space_ ? Reason::kNone : check_space(payload_size_bytes, 0);
+  const Reason reason = has_group_space_ ? Reason::kNone : check_space(payload_size_bytes);
   if (reason == Reason::kNone) return true;
   overload_.record_overflow();
   replies_.send_reply(requester, Status::kBusy, reason);
@@ -391,7 +411,7 @@ void Admission::defer_appended(const Requester& requester, Index index) {
 
 bool Admission::evict_session() {
   has_group_space_ = false;  // It was checked for one entry per request.
-  if (check_space(0, 0) != Reason::kNone) return false;
+  if (check_space(0) != Reason::kNone) return false;
   Session* session = evictor_.find_abandoned_session(raft_.get_running_time_ns(),
                                                      [this](Session& other) { adopt_idle_session(other); });
   if (session == nullptr) return false;

@@ -41,17 +41,18 @@ class Admission {
   std::size_t admit_group(RecordQueue& queue);
   void admit_datagram_request(Bytes record);
   void admit_run(RequestRecord record, Bytes commands);
-  // Appends the first `commands` that need no search for a duplicate, and advances both arguments past them.
-  // Precondition: the command before `record` is the last entry.
-  void extend_run(RequestRecord& record, Bytes& commands);
+  // Appends the first `commands` that need no search for a duplicate, with one copy. Advances both arguments past them,
+  // and past one that it refuses. Returns whether it should be called again. Precondition: the command before `record`
+  // is the last entry.
+  bool extend_run(Session& session, RequestRecord& record, Bytes& commands);
   void admit_record(const RequestRecord& record, Bytes payload);
   void admit_request(const RequestRecord& record, Bytes payload);
   void admit_query(const RequestRecord& record, Bytes payload);
   void admit_session_request(const RequestRecord& record, Bytes payload);
   void admit_command(const RequestRecord& record, Session& session, Bytes payload);
-  Index append_command(const Requester& requester, Sequence mark, Bytes payload);
-  // Returns false, after refusing the command, if its connection lacks the role for it.
-  bool check_role(const Requester& requester, Bytes command);
+  // Call after appending the command `sequence`, unless it is inside a run.
+  void record_last_command(const Session& session, Sequence sequence);
+  [[nodiscard]] bool has_required_role(const Requester& requester, Bytes command) const;
   [[nodiscard]] bool is_in_flight(const Session& session, Sequence sequence) const;
   void admit_registration(const Requester& requester, std::uint64_t identity, const RegisterRequest& request);
   void admit_member_request(const Requester& requester, const MemberRequest& request);
@@ -69,7 +70,7 @@ class Admission {
   void admit_local_request(const Requester& requester, Bytes payload);
   [[nodiscard]] OverloadController::Request describe_load(const RequestRecord& record) const;
   // Returns false, after answering busy, if the request would wait too long.
-  bool check_overload(const RequestRecord& record);
+  bool check_overload(const RequestRecord& record, std::size_t preceding_count = 0);
   void update_overload();
   // Returns false, after answering busy, if an entry of this size does not fit.
   bool reserve_space(const Requester& requester, std::size_t payload_size_bytes);
@@ -95,7 +96,8 @@ class Admission {
   [[nodiscard]] bool has_applied_term_start() const;
   [[nodiscard]] bool is_uncommitted_tail_too_long(std::size_t added_entry_count) const;
   [[nodiscard]] bool is_unconfirmed_tail_too_long(std::size_t added_bytes) const;
-  [[nodiscard]] Reason check_space(std::size_t payload_size_bytes, std::size_t preceding_count) const;
+  [[nodiscard]] Reason check_space(std::size_t payload_size_bytes, std::size_t preceding_count = 0,
+                                   std::size_t preceding_bytes = 0) const;
 
   ReplicaView replica_;
   InjectedFaults& faults_;

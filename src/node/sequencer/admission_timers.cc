@@ -12,8 +12,8 @@ void Admission::run_timers() {
   if (is_log_full(0)) return;
   update_settings();
   if (!is_serving()) return;
-  check_session_counter();                         // So that a registration finds a recent poll.
-  if (check_space(0, 0) != Reason::kNone) return;  // The followers' reserve is for elections too.
+  check_session_counter();                      // So that a registration finds a recent poll.
+  if (check_space(0) != Reason::kNone) return;  // The followers' reserve is for elections too.
   update_wall_clock_lag();
   expire_sessions();
   advance_log_time();
@@ -47,8 +47,7 @@ void Admission::update_wall_clock_lag() {
   if (!is_serving() || (lag_record_id_.term == term && lag_record_id_.index > state_.get_applied_id().index)) return;
   const std::optional<Nanoseconds> logged_ns = state_.get_state_machine().get_wall_clock_lag();
   const std::optional<Nanoseconds> lag_ns = logged_ns ? raft_.find_wall_clock_lag_ns() : std::nullopt;
-  if (!logged_ns || !lag_ns || std::abs(*lag_ns - *logged_ns) < kMinChangeNs || check_space(0, 0) != Reason::kNone)
-    return;
+  if (!logged_ns || !lag_ns || std::abs(*lag_ns - *logged_ns) < kMinChangeNs || check_space(0) != Reason::kNone) return;
   lag_record_id_ = {raft_.append_entry(encode_lag_record(*lag_ns < kMinChangeNs ? 0 : *lag_ns), {}), term};
 }
 
@@ -80,7 +79,7 @@ void Admission::advance_log_time() {
 }
 
 void Admission::append_awaited_entry() {
-  if (const Reason reason = check_space(0, 0); reason != Reason::kNone) return replies_.refuse_first_query(reason);
+  if (const Reason reason = check_space(0); reason != Reason::kNone) return replies_.refuse_first_query(reason);
   if (log_.get_last_timestamp_ns() < replies_.get_awaited_time_ns()) raft_.append_entry(EntryType::kNoOp);
 }
 
@@ -94,7 +93,7 @@ std::size_t Admission::drain_overdue_timers() {
       timer_pacer_.take_no_op_count(now_ns_, log_.get_last_index(), state_.get_applied_id().index);
   // No-ops leave most of the limit on uncommitted entries to commands, which would otherwise get kLogFull.
   const auto has_room = [this] {
-    return check_space(0, 0) == Reason::kNone &&
+    return check_space(0) == Reason::kNone &&
            !is_uncommitted_tail_too_long(log_.get_last_index() - log_.get_commit_index());
   };
   std::size_t appended_count = 0;

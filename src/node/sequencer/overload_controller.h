@@ -49,6 +49,8 @@ class OverloadController {
   // Call after each cycle's appends.
   void record_cycle(Nanoseconds now_ns, Index last_index, Index applied_index);
 
+  // Unless it returns true, try_admit_request accepts every command, and need not be called for it.
+  [[nodiscard]] bool is_overloaded() const { return overload_.has_value(); }
   // Returns 0 outside an overload.
   [[nodiscard]] Nanoseconds get_request_interval_ns() const { return overload_ ? overload_->interval_ns : 0; }
 

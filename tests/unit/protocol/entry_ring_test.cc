@@ -58,7 +58,7 @@ TEST_F(EntryRingTest, EntriesAppendedTogetherAreIntactWhereTheRingWraps) {
       std::ranges::copy(entry.encode_bytes(), std::back_inserter(log));
       last_id = entry.get_view().get_id();
     }
-    ring_.append_entries(Bytes(log).subspan(start_size_bytes));
+    ring_.append_entries(Bytes(log).subspan(start_size_bytes), [](const EntryHeader&, MutableBytes) {});
     ring_.publish_entries();
     ASSERT_EQ(ring_.get_last_id(), last_id);
     for (Index index = ring_.get_first_index(); index <= last_id.index; ++index) {
