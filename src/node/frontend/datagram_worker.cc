@@ -48,20 +48,17 @@ std::size_t DatagramWorker::receive_from_other_socket(bool is_idle, Nanoseconds 
   if (!is_idle && now_ns < next_scan_ns_) return 0;
   next_scan_ns_ = now_ns + kMaxSocketLagNs / 3;
   const Nanoseconds own_time_ns = read_times[index_].backlog_time_ns.load(std::memory_order_relaxed);
-  const Nanoseconds limit_ns =
-      is_idle ? now_ns - kSocketTimeoutNs : (own_time_ns == 0 ? now_ns : own_time_ns) - kMaxSocketLagNs;
-  for (std::size_t step = 1; step < read_times.size(); ++step) {
+  // The kernel assigns sockets by source port, so with few gateway processes one socket may need every worker.
+  const Nanoseconds limit_ns = (own_time_ns == 0 ? now_ns : own_time_ns) - kMaxSocketLagNs;
+  const std::optional<std::size_t> oldest_index = find_oldest_socket(read_times, index_, limit_ns);
+  std::size_t count = oldest_index ? receive_requests(*oldest_index, now_ns) : 0;
+  for (std::size_t step = 1; is_idle && count == 0 && step < read_times.size(); ++step) {
     const std::size_t socket_index = (index_ + step) % read_times.size();
-    const Nanoseconds backlog_time_ns = read_times[socket_index].backlog_time_ns.load(std::memory_order_relaxed);
-    const Nanoseconds time_ns =
-        backlog_time_ns != 0 ? backlog_time_ns : read_times[socket_index].time_ns.load(std::memory_order_relaxed);
-    if (time_ns >= limit_ns) continue;
-    if (const std::size_t count = receive_requests(socket_index, now_ns); count > 0) {
-      next_scan_ns_ = 0;
-      return count;
-    }
+    if (read_times[socket_index].get_oldest_arrival_ns() < now_ns - kSocketTimeoutNs)
+      count = receive_requests(socket_index, now_ns);
   }
-  return 0;
+  if (count > 0) next_scan_ns_ = 0;
+  return count;
 }
 
 std::size_t DatagramWorker::receive_requests(std::size_t socket_index, Nanoseconds now_ns) {

@@ -8,16 +8,10 @@
 #include "node/frontend/datagram_channel_table.h"
 #include "node/frontend/reply_counters.h"
 #include "node/frontend/shared_reply_queue.h"
+#include "node/frontend/socket_read_time.h"
 #include "node/replica_view.h"
 
 namespace flatlog {
-
-// When a worker last read a socket, to within a few microseconds.
-struct alignas(kCacheLineBytes) SocketReadTime {
-  std::atomic<Nanoseconds> time_ns;
-  std::atomic<Nanoseconds>
-      backlog_time_ns;  // When the last datagram that was read had arrived, or 0 without a backlog.
-};
 
 // What all workers of a replica share. It outlives them.
 struct DatagramService {
