@@ -45,9 +45,10 @@ void DatagramEndpoint::flush_packets() {
                            std::span(output_).first(std::exchange(output_count_, 0)));
 }
 
-std::span<const Datagram> DatagramEndpoint::receive_packets(Socket socket) {
-  for (std::size_t index = 0; index < kBatchSize; ++index) input_[index].bytes = input_buffers_[index];
-  return std::span(input_).first(sockets_->receive_datagrams(static_cast<std::size_t>(socket), input_));
+std::span<const Datagram> DatagramEndpoint::receive_packets(Socket socket, std::size_t max_count) {
+  const std::span<Datagram> batch = std::span(input_).first(max_count);
+  for (std::size_t index = 0; index < max_count; ++index) batch[index].bytes = input_buffers_[index];
+  return batch.first(sockets_->receive_datagrams(static_cast<std::size_t>(socket), batch));
 }
 
 // RFC 6298, section 2. One long stall of the leader must not delay the recovery of the next loss, so a sample counts

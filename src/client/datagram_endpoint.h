@@ -38,8 +38,8 @@ class DatagramEndpoint {
   }
   void send_ping(const IpEndpoint& remote, const PacketKey& key, const PacketHeader& header);
 
-  // The result is valid until the next call.
-  std::span<const Datagram> receive_packets(Socket socket);
+  // `max_count` is at most kBatchSize. The result is valid until the next call.
+  std::span<const Datagram> receive_packets(Socket socket, std::size_t max_count);
 
   void record_response_time(Nanoseconds duration_ns);
   [[nodiscard]] Nanoseconds get_retransmission_timeout_ns() const { return timeout_ns_; }

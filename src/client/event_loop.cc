@@ -293,9 +293,11 @@ class PollingEventLoop final : public EventLoop {
   }
 
   void read_datagrams(DatagramEndpoint::Socket socket) {
-    const std::span<const Datagram> datagrams = context_.datagrams.receive_packets(socket);
-    has_read_backlog_ |= datagrams.size() == DatagramEndpoint::kBatchSize;
-    has_unread_datagrams_ |= datagrams.size() == DatagramEndpoint::kBatchSize &&
+    // Looking for a second datagram would delay the only awaited reply by over 1 us.
+    const std::size_t max_count = context_.pool.get_allocated_count() == 1 ? 1 : DatagramEndpoint::kBatchSize;
+    const std::span<const Datagram> datagrams = context_.datagrams.receive_packets(socket, max_count);
+    has_read_backlog_ |= datagrams.size() == max_count;
+    has_unread_datagrams_ |= datagrams.size() == max_count &&
                              datagrams.back().arrival_time_ns < context_.datagram_timers.get_next_deadline();
     for (const Datagram& datagram : datagrams) {
       const std::optional<PacketHeader> header = peek_packet_header(datagram.bytes);

@@ -30,6 +30,7 @@ Request* RequestPool::allocate_request(Bytes payload) {
   const std::size_t block_count = count_blocks(payload.size());
   if (free_requests_.is_empty() || block_count > free_block_count_) return nullptr;
   free_block_count_ -= block_count;
+  ++allocated_count_;
 
   Request* request = free_requests_.pop_front();
   request->payload_size_bytes = payload.size();
@@ -49,6 +50,7 @@ Request* RequestPool::allocate_request(Bytes payload) {
 // Both free lists are last in, first out, which keeps the used memory in the cache.
 void RequestPool::free_request(Request& request) {
   free_requests_.push_front(request);
+  --allocated_count_;
   const std::size_t block_count = count_blocks(request.payload_size_bytes);
   if (block_count == 0) return;
   std::size_t last_block = request.first_block;

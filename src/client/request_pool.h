@@ -60,6 +60,7 @@ class RequestPool {
   Request* allocate_request(Bytes payload);
   // Precondition: `request` is unlinked.
   void free_request(Request& request);
+  [[nodiscard]] std::size_t get_allocated_count() const { return allocated_count_; }
   // `output` has request.payload_size_bytes.
   void copy_payload(const Request& request, MutableBytes output) const;
 
@@ -76,6 +77,7 @@ class RequestPool {
   std::pmr::vector<std::size_t> next_blocks_;  // By block index: the next one of its payload or of the free list.
   std::size_t first_free_block_ = 0;
   std::size_t free_block_count_;
+  std::size_t allocated_count_ = 0;
 };
 
 // Numbers requests from 1, and finds the unfinished ones by number.
