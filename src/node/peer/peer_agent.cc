@@ -24,7 +24,7 @@ constexpr Nanoseconds kLoadedIdleReadIntervalNs = 500 * kMicrosecond;
 // After this many successive frames in datagrams, the connection is read only once per interval, or when a datagram
 // waits for it.
 constexpr std::uint64_t kMinDatagramRunLength = 16;
-constexpr Nanoseconds kConnectionReadIntervalNs = 20 * kMicrosecond;
+constexpr Nanoseconds kConnectionReadIntervalNs = 100 * kMicrosecond;
 constexpr Nanoseconds kWarningIntervalNs = 10 * kSecond;
 // A receiver waits for a whole frame, and for a whole batch with a checksum. On a slow link, that counts as silence.
 constexpr std::size_t kMaxMergedBytes = 8 * kKibibyte;
