@@ -1,7 +1,7 @@
 # Scale and separate machines
 
-Problem: everything had run on loopback or in the simulator with delays below 0.1 ms. The runs of
-docs/scaling.md were the first with real round trips and with more than a few consumers.
+Problem: everything had run on loopback or in the simulator with delays below 0.1 ms. The
+[runs of 0.1](scale-runs.md) were the first with real round trips and with more than a few consumers.
 
 ## Method
 
@@ -52,7 +52,7 @@ Problem: with 10 ms of added delay (a round trip of 23 ms), a leader kill cost 1
 stage showed six serial round trips on the new leader: the dial that confirms the exit, the pre-vote, the vote, the
 first commit, the notice with the client's resend, and the command's commit. Two need not be serial.
 
-Four clusters of six 2-core machines ran at once, as docs/scaling.md describes. The two builds alternated on the same
+Four clusters of six 2-core machines ran at once, as [scale-runs.md](scale-runs.md) describes. The two builds alternated on the same
 machines, three runs each, with one gateway build. Cells are the median gap in ms, before and after. Steal, summed over
 a gateway's two CPUs, was 1 to 30 s per run of 78 s, so only the 10 ms column resolves one round trip.
 
@@ -96,7 +96,7 @@ The loaded 2-core machine ran once each around e5d639c, before 76ff50b and at it
 
 Question: on one host these faults raise the p99 from about 1 ms to 3 ms or more. Is that the shared device?
 
-The client's latency cannot answer it. docs/scaling.md has the three runs (the first just before 76ff50b, the others at
+The client's latency cannot answer it. [scale-runs.md](scale-runs.md) has the three runs (the first just before 76ff50b, the others at
 it): the median ratio was 0.72 to 1.10 for every fault, but the network's own p99 of 20 ms would hide 2 ms. So the third run
 also sampled `write_latency_seconds` of the replicas without a fault, during each window and for the 5 s before it:
 
