@@ -89,3 +89,31 @@ At 3,000,000/s the generator is saturated, and its lag is 7 to 16 ms at p99.
 that happen, and the client agent's rounds then kept p99 at 25 to 30 instead of under 20. On the real machine, a load just above the workers' capacity, from
 1,400,000 to 1,800,000/s, had a p99 of 130 to 300 in its first second. The guess is that overflowing sockets lower the throughput, which the
 [detector](overload-detection.md) takes for a dip until the queue has stood for two periods.
+
+## Uneven sockets
+
+That guess was incomplete. Near the capacity, the wait in front of the log had a p50 of 0.1 to 0.3 and a p99 of 17 to 60: a few requests had all of the queue. The slow ones had come in datagrams, and later over
+TCP, after their sessions had backed up. The kernel assigns a source port to a socket by a hash, and the generator's 36 ports spread unevenly over 7 sockets, as those of a few gateway processes would. A busy worker helped
+the *next* socket that was 150 µs behind its own. Under load nearly every socket is, so the busiest one got one helper. It now helps the one that is furthest behind.
+
+Single runs with 300,000 accounts. Each cell has the `ok` p99 of two successive phases of 0.5 to 1.5 s, and all are from one machine, except where noted.
+
+| Offered per second | The next socket | The oldest: kept | And sockets by channel id |
+|---|---|---|---|
+| 1,200,000 | 6.5, 11.9 | 3.8, 3.6 | 3.2, 6.6 |
+| 1,700,000 | 382 after 1,500,000/s, with refusals, on another machine | 6.0, 10.4, with no refusal | 5.9, 13.5 |
+| 3,000,000 | 33, 24, on another machine | 41, 24 | 93, 239 |
+| 1,800,000, with 4 workers and 10 generator threads | 12.6, 4.9 | 13.2, 5.7 | 14.0, 4.0 |
+
+- **Sockets by channel id** was a three-instruction `SO_ATTACH_REUSEPORT_CBPF` program. It gains nothing once workers help the oldest socket. At 3,000,000/s it committed over 2,250,000/s, with longer queues. Except in
+  the first row, these runs also had the next option, and the last one both.
+- **Larger groups for a client agent with a backlog,** 64 connections per poll as in an overload, did not prevent the collapse by themselves: p99 was 279 against 382.
+- **An input delay target of 1 instead of 1.75** gave the 4.0 of the last row, and 619,000/s instead of 667,000. It was not kept, because its cost with more workers was
+  [larger](overload-detection.md#goodput) and was not measured again.
+
+**The generator's share.** With 4 workers it is not saturated: its lag is 0.1 at p99, the library gives every refusal, and the steady p99 is 4.9 to 5.7. At 3,000,000/s its median lag is 2.6 to 3.0, and it reads replies 2 to 3 late.
+From the submission to the reply's arrival, p99 is still 18 to 22 there. The guess is that such late clients send in bursts and follow the request interval late; that was not tested. At 1,200,000/s that p99 is 1.7 to 2.9, of the client's 3.7.
+
+**Still open.** On a busy host with 3 workers, a load just above the capacity had a p99 of 200 for 0.5 s. The slowest requests were those of the busiest sessions on TCP. Their limit of bytes in flight, divided by a
+round trip of 10, is about their rate, so they probably queue in their own buffers, where the leader measures nothing. Up to eight connections of one client agent wait for the same reason. A refusal in the library
+by the age of its backlog would bound both. It was not built, because a bulk load that keeps its window full looks the same there.

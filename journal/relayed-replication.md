@@ -39,11 +39,31 @@ avoided for 2 s, and the direct copies kept the link saturated. A refusal now co
 
 A trial builds a queue of a few milliseconds, and probably causes the p99.9. Estimating the link's capacity instead was not built, because a stall during the estimate would make it too low for good.
 
-## What is missed
+## Short periods
 
-- **500 µs at 10 Gbit/s held in one run of three.** The relayed runs with more than two peer threads had 404 to 444. With two, both relays can be on one thread, which sends to them in turn. That is a guess; preferring
-  relays of different threads was written, but not measured or kept.
-- **Jitter counts as a queue.** On [separate machines](separate-machines.md) the leader used relays at 60,000/s, while it sent 47 MB/s.
+With that version, 500 µs at 10 Gbit/s held in one run of three, and on [separate machines](separate-machines.md) the leader used relays at 60,000/s, while it sent 47 MB/s. I first guessed that two relays
+on one peer thread were slow. But with two peer threads, **direct replication meets the target**, and the fault was that any short queue turned relays on for 10 s. The benchmark's funding, which does
+saturate the link, was probably enough. One run each, on one machine:
+
+| Mode at 10 Gbit/s | p50 / p99 / p99.99 | Stolen, s |
+|---|---|---|
+| `auto`, which relayed | 270 / 709 / 2,392 | 1.8 |
+| `relayed` | 287 / 528 / 1,180 | 1.0 |
+| `direct` | 208 / 397 / 860 | 0.3 |
+
+A queue cannot show whether it will last, so a wrong decision is now cheap. Three changes, measured only together:
+
+- A queue counts after 1 ms, and only while its bytes have not fallen by half. What a stall leaves drains, and what a slow link leaves does not.
+- The first period is 100 ms, and grows tenfold only if the queue returns within 50 ms. With the former 10 s for that, occasional jitter would still reach the longest period.
+- A load that falls to half of the highest rate with relays ends the period. The link has then already carried its direct replication, and a stall cannot falsify a maximum.
+
+| Link | p50 / p99 / p99.99 | Stolen, s |
+|---|---|---|
+| 10 Gbit/s, three runs | 189 / 406 / 696, 201 / 412 / 1,057, 195 / 385 / 815 | 0.02 or less |
+| 10 Gbit/s | 266 / 1,294 / 4,358 | 2.6 |
+| 2.5 Gbit/s | 303 / 1,884 / 7,832 | 2.3 |
+
+In the runs at 10 Gbit/s, the followers sent only their acknowledgements and the verifier's stream. A link that is really too slow now has two more trials in its first seconds. Separate machines were not measured again.
 
 ## A crash during a rebuild
 

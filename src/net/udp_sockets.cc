@@ -80,7 +80,7 @@ bool has_segments(const Datagram& datagram) {
   return datagram.segment_size_bytes != 0 && datagram.segment_size_bytes < datagram.bytes.size();
 }
 
-// The calls for one datagram copy fewer arguments, and lower a request's median by 2 us. See journal/commit-latency.md.
+// The calls for one datagram copy fewer arguments, and lower a request's median by 2 us. See journal/latency-budget.md.
 std::size_t receive_messages(int socket, std::span<mmsghdr> messages) {
   if (messages.size() != 1) return std::max(recvmmsg(socket, messages.data(), messages.size(), 0, nullptr), 0);
   const ssize_t size_bytes = recvmsg(socket, &messages.front().msg_hdr, 0);
