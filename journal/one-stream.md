@@ -49,7 +49,8 @@ Million commands/s, 1.5 million commands of 335 bytes from one replica, alternat
 | Log on tmpfs, the same | 2.20, 2.24, 3.04, 2.15, 2.88 | 2.31, 2.68, 2.90, 2.56, 3.47 |
 
 With a free CPU, receiving and verifying overlap with the caller's work. Without one, the ring's median fell by 7%. The queue's copy replaces
-the one that merged frames. The cost is a thread, a second buffer, and one more wakeup before each batch, whose latency was not measured.
+the one that merged frames. The cost is a thread, a second buffer, and one more wakeup before each batch. At about 100,000 commands/s, the lag from
+the log timestamp had a p50 of 504, 487 and 461 µs before, and 496, 505 and 468 after; its p99 was 2.0, 1.5 and 1.6 ms, and then 2.0, 3.4 and 1.7.
 
 ## The split
 
