@@ -453,6 +453,24 @@ TEST_F(ProgressScenario, CommandThatWaitsForACatchUpOrADiskEndsAfterFiveSeconds)
   }
 }
 
+// The library takes outcome_unknown for a change of the leader. The History checks that nothing is applied twice.
+TEST_F(ProgressScenario, LibraryRetriesOverdueCommandsAtTheSameLeader) {
+  for (const std::size_t command_count : {3, 50}) {  // In datagrams, and as runs on the connection.
+    start_with_default_timeouts(3);
+    commit_commands(3);
+    advance_time(200 * kMillisecond);
+    power_off_nodes({3});
+    stall_disks({2}, 12 * kSecond);
+    std::vector<CommandId> ids(command_count);
+    std::ranges::generate(ids, [&] { return get_client().submit_command(); });
+    advance_time(11 * kSecond);
+    ASSERT_EQ(get_client().get_unfinished_count(), command_count);
+    advance_time(2 * kSecond);
+    for (const CommandId id : ids) EXPECT_EQ(get_history().get_outcome(id), Status::kOk) << "command_id=" << id;
+    EXPECT_EQ(get_history().get_leader_count(), 1);
+  }
+}
+
 TEST_F(ProgressScenario, EndOfANeededFetchCausesNoElection) {
   start_with_fetching_follower(3);
   block_leader_links({3});
