@@ -54,11 +54,22 @@ class VoterExchange {
     if (removed_id == 0) {
       change_member(RequestType::kPromoteLearner, {unpromoted_ids.front()}, "a voter");
     } else if (const ReplicaId successor_id = select_successor(view, removed_id, unpromoted_ids.size())) {
-      log_message(LogLevel::kInfo, "replica {} leads", cluster_.transfer_leadership(successor_id));
+      transfer_before_removal(view, successor_id, removed_id);
     } else {
       change_member(RequestType::kRemoveMember, {removed_id}, "removed");
     }
     return false;
+  }
+
+  // Leadership returns to a higher priority, perhaps before the next step, so that case waits for no lasting transfer.
+  void transfer_before_removal(const ClusterView& view, ReplicaId successor_id, ReplicaId removed_id) {
+    const Placements& placements = view.get_leader_details().placements;
+    const bool is_temporary = find_placement(placements, view.get_leader().id).leader_priority >
+                              find_placement(placements, successor_id).leader_priority;
+    if (!is_temporary)
+      return log_message(LogLevel::kInfo, "replica {} leads", cluster_.transfer_leadership(successor_id));
+    cluster_.send_to_leader(RequestType::kTransferLeadership, MemberRequest{successor_id});
+    change_member(RequestType::kRemoveMember, {removed_id}, "removed");
   }
 
   [[nodiscard]] std::string find_obstacle(const ClusterView& view) const {

@@ -225,6 +225,17 @@ TEST_F(OperationsScenario, ReplacementOfTheLeaderAndOfALostVoterFailsNoCommand) 
   EXPECT_THAT(list_members(), ElementsAre(5 - lost_id, 4, 5));
 }
 
+TEST_F(OperationsScenario, PreferredLeaderIsReplacedAlthoughLeadershipReturnsAtOnce) {
+  for (const Nanoseconds delay_ns : {kMillisecond, 10 * kSecond}) {
+    ClusterOptions options{.replica_count = 3, .spare_count = 1, .leader_priorities = {9, 1, 1, 1}};
+    options.config.leader_return_delay_ns = delay_ns;
+    start_cluster(options);
+    start_nodes({4});
+    run_under_load([&] { EXPECT_EQ(run_operation(make_replacement(1, 4)), ""); });
+    EXPECT_THAT(list_members(), ElementsAre(2, 3, 4));
+  }
+}
+
 TEST_F(OperationsScenario, SwitchAndItsReverseFailNoCommand) {
   for (const ReplicaId count : {3, 5}) {
     start_sites(count);
