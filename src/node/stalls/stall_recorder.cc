@@ -50,8 +50,11 @@ void StallRecorder::track_service(Nanoseconds now_ns, const Progress& progress) 
     applies_.cancel_sample();
     commits_.cancel_sample();
     traffic_gaps_.restart_measurement();
-    if (is_serving_ && leader_activity_ns_ != 0) {
-      const Index index = parts_.raft.get_term_start_index();
+    // A leader that only lost its quorum still has the waiting commands, and their slow commits show the cause.
+    const Term term = parts_.raft.get_vote_state().term;
+    if (!is_serving_ && parts_.raft.is_transferring()) served_term_ = 0;
+    if (is_serving_ && std::exchange(served_term_, term) != term && leader_activity_ns_ != 0) {
+      const Index index = std::max(parts_.raft.get_term_start_index(), commit_index_ + 1);
       add_stall({.first_index = index,
                  .last_index = index,
                  .cause = StallCause::kLeaderChange,

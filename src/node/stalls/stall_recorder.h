@@ -77,6 +77,7 @@ class StallRecorder {
   Nanoseconds leader_activity_ns_ = 0;
   ReplicaId previous_leader_id_ = 0;
   Index commit_index_ = 0;
+  Term served_term_ = 0;  // 0 once a transfer has interrupted it.
   TrafficGapDetector traffic_gaps_;
   PauseMeter pauses_;
   StageMeter writes_;

@@ -133,6 +133,13 @@ TEST_P(StallScenario, FollowersThatResumeAtDifferentTimes) {
   expect_stall(StallCause::kFollowerPause, {2, 3});
 }
 
+TEST_P(StallScenario, QuorumThatReturnsInTheSameTermIsNoLeaderChange) {
+  start_load();
+  for (const ReplicaId id : {2, 4, 5}) get_node(id).pause_process(2 * kFaultNs);
+  expect_stall(StallCause::kFollowerPause, {2, 4, 5}, 2 * kFaultNs);
+  for (const Stall& stall : collect_new_stalls()) EXPECT_STRNE(get_name(stall.cause), "leader_change");
+}
+
 TEST_P(StallScenario, SlowDisks) {
   start_load();
   stall_disks({1, 3}, kFaultNs);
