@@ -208,9 +208,13 @@ bool Replicator::send_append(Peer& peer, Index last_index, const Announcement& a
     header.frame.reserved |= kNoResponseFlag;
   }
   if (is_new_member(context_, peer)) header.frame.reserved |= kNewMemberFlag;
-  // A heartbeat overtakes relayed entries, so it follows index 0, which every log matches.
+  // A heartbeat overtakes relayed entries, so it follows the last acknowledged one. A follower that has restarted
+  // needs that to know which of its entries the commit index covers.
   const bool is_relayed = relay_planner_.get_relay(peer) != nullptr && !progress.is_fetching;
-  const EntryId previous_id = is_relayed ? EntryId() : context_.log.get_ring().get_entry_id(progress.next_index - 1);
+  const Index previous_index = is_relayed ? progress.match_index : progress.next_index - 1;
+  const EntryId previous_id = is_relayed && previous_index < context_.log.get_base_index()
+                                  ? EntryId()
+                                  : context_.log.get_ring().get_entry_id(previous_index);
   const AppendRequest request{.header = header,
                               .previous_id = previous_id,
                               .commit_index = context_.log.get_commit_index(),

@@ -71,6 +71,17 @@ class RelayScenario : public Scenario {
   CommandId last_command_id_{};
 };
 
+TEST_F(RelayScenario, FollowerThatRestartsInAnIdleClusterLearnsTheCommitIndex) {
+  start_observed_cluster();
+  converge_cluster();
+  for (const ReplicaId id : {2, 3, 4, 5}) {
+    crash_nodes({id});
+    start_nodes({id});
+    advance_time(300 * kMillisecond);
+    EXPECT_EQ(get_status(id).applied_index, get_status(1).commit_index) << "replica " << id;
+  }
+}
+
 TEST_F(RelayScenario, LeaderSendsOnlyToAQuorumAndEachRelayToOneFollower) {
   for (const std::size_t replica_count : {3, 5, 7}) {
     ClusterOptions options = get_options();
