@@ -100,4 +100,8 @@ inference; only the absence of the effect was measured. Packed rows have no such
 **Restart.** Of 41 s, about 23 load the snapshot at the disk's 1 GB/s and 18 replay the log. Of the 100 s of processor time, 38% index the
 partitions and 23% decode the rows, both in parallel. A save wrote 140 MB/s with a quarter of a core, so it waited for the shared disk.
 
+**Five replicas of 200 million holds** started together in 5.0 s from snapshots in memory. The one run with saves missed its p99.99 by a factor
+of 23, with 4.6 s of steal; a run of `peak.toml` with 2.6 s of steal had 5,079 µs. But the requests between saves were nearly clean, and p99
+rose by 1.6 times, so the saves probably contribute. Not yet tried: a run without steal, and the split of its tail by stage, which the script now prints.
+
 **A packed hold is not faster than a record** in a table that fits the caches: 375 against 337 ns per command with a million holds.

@@ -42,7 +42,8 @@ class Cluster:
     def create_files(self) -> None:
         options = self.options
         packed_count = 0 if options.ids == "arbitrary" else options.holds * 103 // 100
-        record_count = options.rate * ID_RETENTION_S * 2 + max(options.holds - packed_count, 0) * 101 // 100
+        # A run of `flatlog bench` needs its records while those of the previous run remain.
+        record_count = options.rate * ID_RETENTION_S * 3 + max(options.holds - packed_count, 0) * 101 // 100
         settings = [
             f"max_accounts={options.accounts + SPARE_ACCOUNT_COUNT}", f"max_packed_holds={packed_count}",
             f"max_card_records={record_count + 1_000_000}", f"id_retention_s={ID_RETENTION_S}", "max_holds=1",
@@ -111,6 +112,7 @@ class Cluster:
         values = {key: value for key, value in report.items() if key in keys or key.startswith("hot_")}
         for part in ("during_snapshot", "outside_events"):
             values[part] = {key: report[part][key] for key in ("request_count", "commit_us", "client_us")}
+        values["tail_split_us"] = report["slowest"]["tail_split_us"]
         print(json.dumps(values, separators=(",", ":")), flush=True)
 
 
