@@ -19,12 +19,15 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 - [Instruments for a tail of 250 µs](instruments.md)
 - [The peak on separate machines](separate-machines.md)
 - [Scale and separate machines](scale.md)
+- [The runs of 0.1 on separate machines](scale-runs.md)
 - [Telling an overload from a stall or a slower path](overload-detection.md)
 - [One datagram per command, and what to do when that is too many](client-packets.md)
 - [Fewer packets and bytes between replicas](peer-batching.md)
 - [Relayed replication](relayed-replication.md)
 - [One thread layout for any number of CPUs](thread-layout.md)
 - [Where the commit's microseconds go](commit-latency.md)
+- [The median against a bare probe](latency-budget.md)
+- [Naming the cause of a stall](flight-recorder.md)
 
 ## Consensus and availability
 
@@ -55,6 +58,8 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 - [When to start a snapshot](snapshot-schedule.md)
 - [Snapshots of 50 million accounts on one host](large-state.md)
 - [Saving the serving state](single-instance.md)
+- [Confirming a snapshot without log space](snapshot-confirmation.md)
+- [The files that hold a replica's identity](identity-records.md)
 
 ## The ledger and other state machines
 

@@ -30,7 +30,7 @@ JSON with hexadecimal user data is over twice as large, and formatting it on the
 The instance saves no snapshot of its state, and restarts from the cluster's or an archive's, like any audit. One of its own would pause the stream
 for as long as it takes to write, and helps only while the log after it is retained.
 
-The ledger needed no hook. The changes of `posted` and `held` are the difference of two `get_account` queries around the command, less the entry's expiries. Deriving them from
+The ledger needed no hook. The changes of `posted` and `held` are the difference of two reads of the account around the command, less the entry's expiries. Deriving them from
 results fails for a final capture, a forced adjustment and a reversal, whose previous `remaining` is in no result.
 
 ## Groups
@@ -56,6 +56,19 @@ RocksDB is an 11 MB library, and a replica touches and locks all of its code, so
 | Sort each write of the index, and insert with a hint | 5,000,000 events: 91 to 41 CPU seconds, and 120,000 to 259,000 commands/s. The skip list's search had been over half of all time. |
 | Huge pages for the state | Replay of card commands: 0.84 to 0.90 µs of user time per command, to 0.73 to 0.85. The stalls in the prefetcher suggested more. The figures in the docs precede it. |
 
-Two aims are missed: 1,200,000 commands/s, and a median lag of 2 ms at the peak. The guess that one thread would do was wrong. Its profile is flat: about a third is the ledger, a sixth the publisher's
-queries, a quarter copying, hashing and checksums of events, and the rest reading and verifying the stream. Not tried: threads of their own for the stream and for building blocks, which would leave about half.
-The lag was measured only beside the index and four consumers, so its parts are unknown.
+One thread that read, applied and built blocks handled 660,000 to 930,000 commands/s, against the aim of 1,200,000. The following figures are the applying thread's CPU time per entry,
+while it replayed 3 to 4 million entries of `capacity.toml` on a loaded Intel host. Each is the range of two or three alternating runs, so compare within a row.
+
+| Change | Before, ns | After | Kept |
+|---|---|---|---|
+| Blocks share their partitions' buffers, the writer adds the checksums, and the publisher reads the account table instead of querying it | 1,375 to 1,576 | 1,368 to 1,435 | Yes |
+| Frames are not merged into 1 MiB, which copied them and evicted them from the cache; with the next row | 1,119 to 1,446 | 791 to 1,158 | Yes |
+| The event's header is stored field by field | 1,375 to 1,502 | 1,137 to 1,162 | No |
+| The same, once the checksum cleared the upper vector halves | 676 to 758 | 713 to 751 | |
+| All of the above that were kept, with that fix | 1,499 to 1,524 | 676 to 758 | |
+| The stream is read and verified [on its own thread](one-stream.md) | 653 to 678 | 549 to 566 | Yes |
+
+The profile showed stalls at 16-byte loads of values that had just been stored, and I took them for failed store forwarding. They were the first SSE instructions after an AVX2 checksum
+without `vzeroupper`. So the first row gained little until that was fixed, and the separate stores only moved the stall. A thread for building blocks was not needed.
+
+A group without committed offsets starts in 120 to 170 ms. In librdkafka's debug log, the server's answers up to `OffsetFetch` took 7 ms in all, and the client then waited 100 ms before it sent `ListOffsets`.
