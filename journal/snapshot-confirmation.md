@@ -31,6 +31,9 @@ A notice is accepted only while the log is unusable. A record is better, because
 such a distance exceeds the ring of a node whose log is full, that node needs a larger ring or a rebuild. A second save after a failed read-back
 has less look-ahead; a restart restores it.
 
+Without a majority nothing is confirmed, so a survivor whose log is damaged no longer saves the state that only its memory has, and `recover` may get
+less from it. That follows from the code, and was not tested.
+
 Followers of 0.3.0 report only on their timer. While a majority needs one of them, the leader refuses if 3/4 of the ring fill within a few heartbeat
 intervals. With a ring of 2 MiB, heartbeats of 20 ms and about 35 MB/s, 27 to 42% of 16,000 commands got `ring_full` in four runs; with one follower
 upgraded, none did. A ring for 2 s of the peak is far from that.
