@@ -70,9 +70,26 @@ A voter also confirms only at a second probe. After a stall of its own receiving
 
 With both, four quiet runs of 242 s in total had no handover at 1 ms, although one had a commit gap of 4 ms. The target's 10 minutes were not run.
 
-That build also ran on a host that happened to have 45 to 97 s of steal time per run; [the manual](../docs/operations/handover.md#measurements) has the table. The
+That build also ran on a host that happened to have 45 to 97 s of steal time per run; the
 plain timeout had 138 to 177 elections in 6 s, and the handover 0 or 1. That one run had 108,685 failed requests, so "never worse than the default" is not
 shown. Most injected pauses caused no handover there, probably because the budget was used up during the setup; the logs were not kept.
+
+### Only a quiet host succeeds
+
+On a development machine that was busy with compilers, the logs showed three handovers within 150 ms of the start, and more whenever the budget allowed. Each moved leadership to a
+host that was just as noisy. What decides the gain is the successor's noise, not the leader's, so a follower now counts its own pauses, and a noisy one is not named.
+
+| Option | Outcome |
+|---|---|
+| A timeout that follows the longest recent silence | Not built. The first long silence still causes a handover, and a noisy leader would keep leading beside quiet followers. |
+| The leader suspends handovers after its own pauses | Not built, for the second reason. |
+| A follower with more than one pause per 2 s is no successor | Chosen. One quiet follower of four is enough, so rare stalls suspend nothing. |
+
+With a real-time process on each CPU, two runs of the previous build had 2 and 3 handovers, setup included, and five runs of this one had none.
+
+**The failed requests were probably not the handover's.** I expected them to end with it. The previous build failed 308,197 requests, evenly over six seconds without an election. This build failed up to
+312,092 without any handover, and the default 366,191 in one of four runs. All were `queue_full`: an overload that lasts while the host lacks the capacity. All four runs with over 20 s of steal time had
+one, and one of the five with less. The original run kept no logs, so its cause remains an inference. [The manual](../docs/operations/handover.md#measurements) has the runs.
 
 ## Sites
 
@@ -86,6 +103,9 @@ shown. Most injected pauses caused no handover there, probably because the budge
 
 The distance adds only its round trip to the median. The p99.99 misses the round trip plus 250 µs, as it missed 250 µs without sites in the same hour, at 934.
 On the noisy host, 44 s without a follower's site caused no election either.
+
+To separate the product from the emulation, the same layout ran with a round trip of 0 and of 1 ms; [the manual](../docs/operations/sites.md#measurements) has the figures. Without any distance the
+p99.99 is already 246 µs, and 326 with a site lost, so the target leaves the distance nothing. The emulation and the batch interval together add 11 µs to the median. Most of the earlier 2.4 ms was steal time.
 
 ## Failures of the simulator's scenarios with sites
 
