@@ -113,6 +113,28 @@ TEST_P(SnapshotConfirmationScenario, FollowerWithAFullLogInstallsASnapshotIfItsR
 }
 
 // No record can commit before replica 3 has published its snapshot.
+TEST_P(SnapshotConfirmationScenario, FollowerWithAFullLogInstallsASnapshotIfItsUnwrittenEntriesConflict) {
+  start_replicas(5);
+  overfill_log_of_replica_3(0);
+  commit_commands(1);
+  set_partition({1, 3});
+  get_client().submit_command();
+  advance_time(20 * kMillisecond);
+  crash_nodes({1});
+  wait_for_leader(1);
+  heal_network();
+  // Replica 3 begins to fetch while its next entry is still retained.
+  const Index conflict_index = get_status(3).commit_index + 1;
+  ASSERT_GE(get_status(3).last_index, conflict_index);
+  while (get_status(2).snapshot_index < conflict_index) {
+    commit_commands(1, kCommandBytes);
+    advance_time(10 * kMillisecond);
+  }
+  get_node(3).pause_task("snapshotter", 0);
+  start_nodes({1});
+  converge_cluster();
+}
+
 TEST_P(SnapshotConfirmationScenario, FollowerThatTheMajorityNeedsIsConfirmedWithoutARecord) {
   for (const ReplicaId failed_id : {2, 1}) {
     start_replicas(3);
