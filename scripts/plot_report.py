@@ -56,6 +56,7 @@ def make_plot_commands(all_series: list[Series]) -> list[str]:
     min_exponent = math.floor(math.log10(min(latencies_us)))
     max_latency_us = max(1.5 * max(latencies_us), 10.0 ** (min_exponent + 1))
     ticks_us = [10**exponent for exponent in range(min_exponent, math.floor(math.log10(max_latency_us)) + 1)]
+    labelled_factors = (2, 5) if len(ticks_us) <= 3 else ()
     lines = [
         f"'-' with lines linewidth 1.6 linecolor rgb '{COLORS[series.color_index % len(COLORS)]}'"
         f" dashtype {2 if series.is_dashed else 1} title {quote_text(series.title)}"
@@ -66,7 +67,8 @@ def make_plot_commands(all_series: list[Series]) -> list[str]:
         "set ylabel 'Latency, µs'",
         f"set yrange [{0.9 * ticks_us[0]}:{max_latency_us}]",
         f"set ytics nomirror {format_ticks((f'{tick_us:,}', tick_us) for tick_us in ticks_us)}",
-        *(f"set ytics add ('' {factor * tick_us} 1)" for tick_us in ticks_us for factor in range(2, 10)),
+        *(f"set ytics add ('{factor * tick_us:,}' {factor * tick_us})" if factor in labelled_factors else
+          f"set ytics add ('' {factor * tick_us} 1)" for tick_us in ticks_us for factor in range(2, 10)),
         f"plot {', '.join(lines)}",
     ]
     for series in all_series:
