@@ -35,7 +35,7 @@ void RelayPlanner::record_send(const Peer& peer) {
   route.sample_start_ns = context_.now_ns;
 }
 
-void RelayPlanner::record_response(const Peer& peer, AppendStatus status) {
+void RelayPlanner::record_response(const Peer& peer, const AppendResponse& response) {
   if (context_.options.replication_mode == ReplicationMode::kDirect) return;
   Route& route = get_route(peer);
   if (route.sample_index && get_progress(peer).match_index >= *route.sample_index) {
@@ -44,18 +44,19 @@ void RelayPlanner::record_response(const Peer& peer, AppendStatus status) {
         (sample_ns - route.write_delay_ns) / (route.write_delay_ns == 0 ? 1 : kWriteDelayGainDivisor);
     route.sample_index.reset();
   }
-  detect_relay_failure(peer, status);
+  detect_relay_failure(peer, response);
   track_queue(peer);
 }
 
 // Only responses count, so a recipient that has paused does not blame its relay. A refusal shows that frames arrive.
-void RelayPlanner::detect_relay_failure(const Peer& peer, AppendStatus status) {
+void RelayPlanner::detect_relay_failure(const Peer& peer, const AppendResponse& response) {
   Route& route = get_route(peer);
   const Progress& progress = get_progress(peer);
   const Nanoseconds now_ns = context_.now_ns;
   const bool has_progress = std::exchange(route.received_index, progress.received_index) != progress.received_index;
-  if (route.relay == nullptr || has_progress || status != AppendStatus::kAccepted ||
-      progress.received_index >= context_.log.get_last_index()) {
+  // A recipient that has restarted may know less than its earlier responses showed.
+  if (route.relay == nullptr || has_progress || response.status != AppendStatus::kAccepted ||
+      response.received_index >= context_.log.get_last_index()) {
     route.stall_start_ns = 0;
     return;
   }

@@ -29,7 +29,7 @@ class RelayPlanner {
   // Call after each send of entries.
   void record_send(const Peer& peer);
   // Call after `peer`'s Progress has taken a response.
-  void record_response(const Peer& peer, AppendStatus status);
+  void record_response(const Peer& peer, const AppendResponse& response);
   void forget_peer(const Peer& peer);
 
  private:
@@ -60,7 +60,7 @@ class RelayPlanner {
   void track_queue(const Peer& peer);
   [[nodiscard]] bool is_link_saturated() const;
   [[nodiscard]] Nanoseconds get_rank_delay_ns(const Peer& peer) const;
-  void detect_relay_failure(const Peer& peer, AppendStatus status);
+  void detect_relay_failure(const Peer& peer, const AppendResponse& response);
   void update_mode();
   void update_routes();
   // Returns the followers that complete the leader's majority soonest, by their slots.

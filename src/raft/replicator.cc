@@ -73,7 +73,7 @@ void Replicator::handle_response(const Peer& peer, const AppendResponse& respons
   CHECK_LE(progress.match_index, progress.received_index);
   record_results(progress, response);
   progress.pacer.record_response(response.received_index, now_ns);
-  relay_planner_.record_response(peer, response.status);
+  relay_planner_.record_response(peer, response);
   if (response.stream_id != progress.stream_id) return;
   const std::size_t resume_lag_divisor = progress.has_slow_route ? kSlowRouteResumeLagDivisor : kResumeLagDivisor;
   const bool needs_rewind = progress.is_fetching ? is_lag_below(response.received_index, resume_lag_divisor)

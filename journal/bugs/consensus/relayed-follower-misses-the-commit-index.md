@@ -6,6 +6,9 @@ Found by simulator seeds 608974, 610372 and 900448. The follower held the last e
 
 **Fix.** The heartbeat follows the follower's last acknowledged entry.
 
+Seed 7062 showed that this is not enough if the follower restarts between its reports of the receipt and of the write: a leader that needed that acknowledgement
+committed nothing more. The detection of a failed relay trusted the highest index ever received. It now uses that of the latest response, and the leader then sends directly.
+
 **Cost.** One lookup in the ring per heartbeat.
 
-**Test.** `RelayScenario.FollowerThatRestartsInAnIdleClusterLearnsTheCommitIndex`.
+**Test.** `RelayScenario.FollowerThatRestartsInAnIdleClusterLearnsTheCommitIndex` and `FollowerThatRestartsBeforeItsAcknowledgementCatchesUpInAnIdleCluster`.

@@ -71,6 +71,21 @@ class RelayScenario : public Scenario {
   CommandId last_command_id_{};
 };
 
+TEST_F(RelayScenario, FollowerThatRestartsBeforeItsAcknowledgementCatchesUpInAnIdleCluster) {
+  start_observed_cluster();
+  for (const ReplicaId id : {2, 3, 4, 5}) {
+    offer_load(50 * kMillisecond);
+    converge_cluster();
+    stall_disks({id}, 190 * kMillisecond);
+    commit_commands(1);
+    advance_time(180 * kMillisecond);
+    crash_nodes({id});
+    start_nodes({id});
+    advance_time(300 * kMillisecond);
+    EXPECT_EQ(get_status(id).applied_index, get_status(1).commit_index) << "replica " << id;
+  }
+}
+
 TEST_F(RelayScenario, FollowerThatRestartsInAnIdleClusterLearnsTheCommitIndex) {
   start_observed_cluster();
   converge_cluster();
