@@ -20,7 +20,37 @@ are listed in docs/guarantees.md.
 - **Durability** uses the `iomap_dio_complete` tracepoint. strace cannot see completions that are read from a ring.
 - **Allocations** are counted by hardware breakpoints on glibc's allocator, independently of the product's counter.
 
-## Current results: 64783f3
+## Version 0.4.0: upgrade, full logs, pipelines, cards and events
+
+An independent model tester, which wrote none of the product, ran these on one heavily loaded host, at 59cb81de, 02426962 and
+42fa2666. No record had a lost command, a duplicate, a false refusal or a wrong answer. The rows other than `campaign.py` used one-off programs.
+
+| Campaign | Runs | Faults | Requests |
+|---|---|---|---|
+| Mixed with 0.3.0, with 109 returns to it; logs of 4 to 6 MiB, rings of 1 to 8 MiB | 20 | 286 | 15,203,867 |
+| The same sizes without 0.3.0; 21 runs make saves fail until the logs fill | 28 | 530 | 23,615,658 |
+| Pipelined C, Python, Go and Java clients under leader failures; two runs with dedicated threads | 5 | 89 | 17,286,931 |
+| Card messages with packed holds and full tables, `ledger load` killed 126 times, two event servers killed 42 times, a consumer group, and subscriptions from a time through the archive | 6 | 67 | 980,400 and 375,000 rows |
+| Outages of all hosts and restores, with wall clocks up to 40 days later or earlier each time | 6 | 84 | 84,900 |
+| `campaign.py`: upgrade, `drain`, `replace`, `revoke` and `switch-site` | 6 | 68 | 233,219 |
+
+- **Pipelines** send deposits of 1 without an id, so the ledger hides no duplicate, and each balance is the command's rank in a subscriber's copy of the log.
+- **Events** must equal the replies, add up to the listing, and be identical on both instances, in the history and in the group.
+- **Full logs** come from an `RLIMIT_FSIZE` between the sizes of a segment and a snapshot. Slow saves alone only caused `log_full`.
+- **The checkers can fail.** Records with a false refusal, a missing or repeated entry, a stale read, a repeated post or a missing event each triggered their rule.
+
+### Faults found
+
+- **A full follower stopped commits under a leader of 0.3.0,** 12 times, each with two of five voters down. That leader sends no
+  [result notice](snapshot-confirmation.md), which the design accepted, but the user documents did not say so. Starting a voter always ended it, as did
+  upgrading the running ones (2 of 2). A transfer never did, and a restart of the leader in 4 of 7 tries. Publishing without confirmation would end
+  it too, but an upgrade is when a divergence is most likely, so it stays as a known issue.
+- **`flatlog stalls` reported a leader change when only the quorum had returned** (fixed in d92ecdc6).
+
+Not faults: libfaketime makes an absolute `timerfd_settime` fail also for the monotonic clock, which aborted a node in two further runs.
+Not checked: separate hosts, power loss, embedded state machines, event servers with TLS or without an archive, and latency.
+
+## Results at 64783f3
 
 A model that wrote none of the product repeated the check. No record had a violation. Half of the runs in each row use
 TLS. All rows but the first include the C library and the archiver. The sections after this one are earlier checks.
