@@ -12,6 +12,7 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 - [The median, and the serial step's share of the time](median-and-serial-step.md)
 - [The cost of applying an entry](apply-throughput.md)
 - [Capacity on the datagram path](capacity.md)
+- [Command runs, and the cost of the serial step](command-runs.md)
 - [Admission by measured delay](overload.md)
 - [Connection setup and closing](connection-setup.md)
 - [Balancing connections among client agents](connection-balancing.md)
