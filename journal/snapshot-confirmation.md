@@ -24,7 +24,7 @@ frees the log. So such a node, or one with a damaged file, published without con
 | A leader adopts the commit index of a follower without log space | A new leader cannot commit in its term, so it could stay behind that follower, and their checksums would never meet. |
 | A follower with a full log may install a snapshot | I had missed this one. 2 of 1,100 random runs never recovered: the peers no longer retained the record, and an install waited for the blocked log writer. The writer now drains after the downloaded snapshot is published. |
 | A full log that awaits a confirmation does not count as a stalled disk while there is no other leader | Missed too, and found by a later random run. The full voter had the latest log and did not campaign, so no leader could send a notice. |
-| It also installs one if its unwritten entries conflict with fetched ones | Seed 1000040 never recovered. The record lay behind the conflict, the truncation waited for the log writer, the writer for space, and the fetcher for the sequencer. Pausing the writer for the truncation would need no other node's snapshot, but a new handshake between the two threads; it was not built. |
+| A truncation pauses a log writer that waits for space | Seed 1000040 never recovered. The record lay behind a conflict, the truncation waited for the log writer, and the writer for space. The first fix (5793217d) installed another node's snapshot instead, so it still stopped if no node had a later one, or if the conflict arrived in an append request. The pause replaces it. It is one atomic state, which the writer changes only when it starts or stops waiting. |
 
 A notice is accepted only while the log is unusable. A record is better, because it also stops a later replay by a changed executable.
 

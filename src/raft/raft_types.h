@@ -70,7 +70,10 @@ class RaftHost {
   virtual void send_frame(const Peer& peer, Bytes frame) = 0;
   // Sends `request` with the ring's entries up to `last_index`. Returns false if the peer's queue is full.
   virtual bool send_append(const Peer& peer, const AppendRequest& request, Index last_index) = 0;
-  // The log was truncated or reset to `index` while all of it was durable.
+  // Returns true if the writer waits for log space and has submitted no entry above the durable index of this cycle. It
+  // then submits nothing until restart_writer.
+  [[nodiscard]] virtual bool try_pause_writer() { return false; }
+  // The log was truncated or reset while no write was in flight, and is durable up to `index`.
   virtual void restart_writer(Index index) = 0;
   // For this replica, and for another one until that or a leader reports its placement.
   [[nodiscard]] virtual Placement get_configured_placement(ReplicaId id) const { return {.id = id}; }

@@ -72,8 +72,12 @@ class LogWriter : public Agent {
   // Any thread. Whether the durable index waits for Storage::find_deleted_file.
   [[nodiscard]] virtual bool is_file_check_due() const { return false; }
 
+  // Returns true if the writer waits for a free segment and has submitted no entry above `durable_index`, its current
+  // durable index. It then submits nothing until restart_after.
+  [[nodiscard]] virtual bool try_pause(Index /*durable_index*/) { return false; }
   // Sets the durable index and continues from index + 1, after a truncation or a snapshot install.
-  // Precondition: the durable index had reached the ring's published index, so no write is in flight.
+  // Precondition: no write is in flight, because the durable index had reached the ring's published index, or try_pause
+  // succeeded.
   // The owner calls this after it truncates or resets the ring, and before it publishes more entries.
   // It must tolerate a poll that runs between those two steps: compare EntryRing::get_generation.
   virtual void restart_after(Index index) = 0;

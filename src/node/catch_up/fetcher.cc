@@ -179,9 +179,6 @@ void Fetcher::fetch_entries() {
     seek_after_committed_entry(*stream_, target_, replica_.published);
     stream_->skip_source(source_id);
     replica_.clock.sleep_for(kPollIntervalNs);
-    // The record that would confirm the local snapshot, and so free the log, lies behind the rejected entries.
-    if (replica_.tasks.confirmation.awaited_index != 0 && replica_.storage.get_statistics().free_bytes == 0)
-      fetch_snapshot();
     return;
   }
   publish_up_to_date_time();

@@ -65,6 +65,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
  private:
   void send_frame(const Peer& peer, Bytes frame) override;
   bool send_append(const Peer& peer, const AppendRequest& request, Index last_index) override;
+  [[nodiscard]] bool try_pause_writer() override { return writer_.try_pause(disk_.durable_index); }
   void restart_writer(Index index) override;
   [[nodiscard]] Placement get_configured_placement(ReplicaId id) const override { return config_.get_placement(id); }
   [[nodiscard]] Nanoseconds get_wall_ns() const override { return parts_.replica.clock.get_wall_ns(); }

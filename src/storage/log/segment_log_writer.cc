@@ -75,16 +75,24 @@ void SegmentLogWriter::start_writing(const MetadataFile& metadata, RecoveryState
   is_writing_.store(true, std::memory_order_release);
 }
 
+bool SegmentLogWriter::try_pause(Index durable_index) {
+  if (!try_change_state(SubmitState::kAwaitingSegment, SubmitState::kPaused)) return false;
+  if (durable_index == get_durable_index()) return true;
+  submit_state_ = SubmitState::kAwaitingSegment;
+  return false;
+}
+
 void SegmentLogWriter::restart_after(Index index) {
   CHECK(is_writing());
   CHECK_LE(index, ring_.get_last_index());
   const Index snapshot_index = snapshots_.get_newest_info().last_id.index;
-  CHECK_GE(index, snapshot_index);
+  CHECK_GE(ring_.get_last_index(), snapshot_index);
   // After a snapshot install the older entries on disk may have diverged, so readers must stop before
   // the durable index covers them.
   if (ring_.get_first_index() > index && index == snapshot_index) raise_log_start_index(index + 1);
   durable_index_.store(index, std::memory_order_release);
   restart_request_.store({index, ring_.get_generation()});
+  try_change_state(SubmitState::kPaused, SubmitState::kAwaitingSegment);
 }
 
 void SegmentLogWriter::save_hard_state(const HardState& state) {
@@ -218,8 +226,12 @@ std::size_t SegmentLogWriter::submit_next_batch(Nanoseconds now_ns) {
   std::unique_lock header_lock(segments_->get_first_header_lock(), std::defer_lock);
   if (offset == 0 && (!allocator_->has_free_segment() || !header_lock.try_lock())) {
     if (segment_wait_time_ns_ == 0) segment_wait_time_ns_ = now_ns;
+    if (window_.get_in_flight_count() == 0 && unpublished_index_ == 0 && submit_state_ == SubmitState::kRunning)
+      submit_state_ = SubmitState::kAwaitingSegment;
     return 0;
   }
+  if (submit_state_ != SubmitState::kRunning && !try_change_state(SubmitState::kAwaitingSegment, SubmitState::kRunning))
+    return 0;
   segment_wait_time_ns_ = 0;
 
   const MutableBytes buffer = window_.get_next_buffer();

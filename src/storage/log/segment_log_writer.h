@@ -30,6 +30,7 @@ class SegmentLogWriter final : public LogWriter {
   [[nodiscard]] Index get_durable_index() const override { return durable_index_.load(std::memory_order_acquire); }
   [[nodiscard]] bool has_deleted_file() const override { return file_monitor_.has_deleted_file(); }
   [[nodiscard]] bool is_file_check_due() const override { return file_monitor_.has_unchecked_write(); }
+  [[nodiscard]] bool try_pause(Index durable_index) override;
   void restart_after(Index index) override;
   void save_hard_state(const HardState& state) override;
   [[nodiscard]] bool is_hard_state_pending() const override { return hard_state_.is_pending(); }
@@ -43,6 +44,13 @@ class SegmentLogWriter final : public LogWriter {
     std::uint64_t ring_generation = 0;
   };
 
+  // Only the disk thread enters and leaves kRunning, and only the ring's owner enters and leaves kPaused. In the other
+  // two states, every submitted entry is in durable_index_.
+  enum class SubmitState : std::uint8_t { kRunning, kAwaitingSegment, kPaused };
+
+  bool try_change_state(SubmitState expected, SubmitState desired) {
+    return submit_state_.compare_exchange_strong(expected, desired);
+  }
   void raise_log_start_index(Index index);
   void accept_restart();
   std::size_t reap_completions(Nanoseconds now_ns);
@@ -84,6 +92,7 @@ class SegmentLogWriter final : public LogWriter {
   // ---- From the ring's owner ----
   alignas(kCacheLineBytes) Seqlock<RestartRequest> restart_request_;
   std::atomic<Index> log_start_index_ = 1;
+  std::atomic<SubmitState> submit_state_ = SubmitState::kRunning;
 
   // ---- To the ring's owner ----
   alignas(kCacheLineBytes) std::atomic<Index> durable_index_ = 0;

@@ -112,8 +112,7 @@ TEST_P(SnapshotConfirmationScenario, FollowerWithAFullLogInstallsASnapshotIfItsR
   converge_cluster();
 }
 
-// No record can commit before replica 3 has published its snapshot.
-TEST_P(SnapshotConfirmationScenario, FollowerWithAFullLogInstallsASnapshotIfItsUnwrittenEntriesConflict) {
+TEST_P(SnapshotConfirmationScenario, FollowerWithAFullLogRecoversIfItsUnwrittenEntriesConflictWithFetchedOnes) {
   start_replicas(5);
   overfill_log_of_replica_3(0);
   commit_commands(1);
@@ -135,6 +134,31 @@ TEST_P(SnapshotConfirmationScenario, FollowerWithAFullLogInstallsASnapshotIfItsU
   converge_cluster();
 }
 
+// No other node has a snapshot that covers the conflict, and none is saved before replica 3 frees its log.
+TEST_P(SnapshotConfirmationScenario, FollowerThatTheMajorityNeedsTruncatesItsUnwrittenEntries) {
+  start_replicas(5);
+  overfill_log_of_replica_3(2);
+  drop_reports();
+  commit_commands(3);
+  set_partition({1, 3});
+  get_client().submit_command();
+  advance_time(20 * kMillisecond);
+  const Index conflict_index = get_node(3).get_last_index();
+  ASSERT_GT(conflict_index, get_node(2).get_last_index());
+  ASSERT_GT(conflict_index, get_status(3).durable_index);
+  crash_nodes({1});
+  set_drop_rule(nullptr);
+  const ReplicaId leader_id = wait_for_leader(1);
+  commit_commands(1);
+  crash_nodes({leader_id == 5 ? ReplicaId{4} : ReplicaId{5}});
+  heal_network();
+  get_node(3).pause_task("snapshotter", 0);
+  wait_until("replica 3 stores the new entries", [&] { return get_status(3).durable_index > conflict_index; });
+  advance_time(kSecond);
+  commit_commands(1);
+}
+
+// No record can commit before replica 3 has published its snapshot.
 TEST_P(SnapshotConfirmationScenario, FollowerThatTheMajorityNeedsIsConfirmedWithoutARecord) {
   for (const ReplicaId failed_id : {2, 1}) {
     start_replicas(3);

@@ -274,5 +274,31 @@ TEST(LogWriterTest, FullLogWaitsForASnapshotAndThenRecyclesOnlyTheOldestSegment)
   EXPECT_EQ(harness.get_statistics().first_retained_index, (full_index / 4) + 1);
 }
 
+TEST(LogWriterTest, PausesOnlyWhileItWaitsForASegmentAndThenWritesOnlyTheReplacedEntries) {
+  StorageHarness harness;
+  harness.start_verified();
+  LogWriter& writer = harness.get_writer();
+  EXPECT_FALSE(writer.try_pause(0));
+  while (harness.get_statistics().free_bytes > 0) harness.commit_batches(1);
+  const Index full_index = harness.get_last_index();
+  harness.commit_batches(3);
+  EXPECT_FALSE(writer.try_pause(full_index - 1));
+  ASSERT_TRUE(writer.try_pause(full_index));
+
+  harness.save_snapshot(harness.appended_ids[full_index + 1]);
+  harness.drain_writer();
+  EXPECT_EQ(writer.get_durable_index(), full_index);
+
+  harness.ring->truncate_entries(full_index + 1);
+  writer.restart_after(full_index);
+  ++harness.term;
+  harness.append_entries(1);
+  harness.drain_writer();
+  EXPECT_EQ(writer.get_durable_index(), full_index + 2);
+  EXPECT_FALSE(writer.try_pause(full_index + 2));
+  harness.start_process();
+  EXPECT_EQ(harness.replayed_ids, harness.get_appended_ids(full_index + 2, full_index + 2));
+}
+
 }  // namespace
 }  // namespace flatlog
