@@ -323,6 +323,8 @@ TEST(DisasterTest, ArchiverFailsIfTheClusterWasRolledBack) {
   cluster.wait_for_leader();
   const Arguments arguments = {"archive", "--directory", archive, "--allow-gap"};
   EXPECT_THAT(cluster.run_command(arguments), FailsWith("beyond the end of the log"));
+  // The reader's thread may already have found this, and would then report it in place of the conflict below.
+  EXPECT_THROW(audit.read_events(kTimeoutNs), IndexBeyondLog);
   while (cluster.deposit_amount(1, 1).at("index") <= archived_index) run_deposits(cluster, 100);
   EXPECT_THAT(cluster.run_command(arguments), FailsWith("was rolled back"));
   EXPECT_THAT([&] { audit.read_events(kTimeoutNs); },
