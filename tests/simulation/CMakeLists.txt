@@ -74,6 +74,7 @@ set_tests_properties(RandomRun.FixedSeeds RandomRun.StorageFaults RandomRun.Data
 add_test(NAME RandomRun.BoundedMoves COMMAND flatlog_simulator --seeds 800001..800500)
 add_test(NAME RandomRun.BoundedMovesWithStorageFaults COMMAND flatlog_simulator --seeds 1800001..1800300)
 add_test(NAME RandomRun.BoundedMovesWithDatagramFaults COMMAND flatlog_simulator --seeds 2800001..2800300)
+add_test(NAME RandomRun.EmbeddedWithStorageFaults COMMAND flatlog_simulator --seeds 1900001..1900060)
 # From kSiteSeedOffset on, leadership must also return to a voter with the highest priority.
 add_test(NAME RandomRun.Sites COMMAND flatlog_simulator --seeds 700001..700300)
 add_test(NAME RandomRun.SitesWithRecoveryFaults COMMAND flatlog_simulator --seeds 3700001..3700200)

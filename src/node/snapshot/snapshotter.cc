@@ -27,9 +27,8 @@ Snapshotter::Snapshotter(const ReplicaView& replica, SnapshotSource& source, Cod
       snapshot_time_ns_(replica.clock.get_monotonic_ns()) {}
 
 void Snapshotter::run_step() {
-  // Entries can become durable as soon as the storage monitor has begun a repair.
-  code_tracker_.save_start_history(replica_.storage.get_snapshot_store());
   if (replica_.storage.is_read_only()) return replica_.clock.sleep_for(replica_.config.heartbeat_interval_ns);
+  code_tracker_.save_start_history(replica_.storage.get_snapshot_store());
   // The newest snapshot and the log after it stay, so that a correct executable can replay them.
   if (replica_.tasks.latches.has_diverged) {
     source_.discard_pending_state();

@@ -52,6 +52,15 @@ TEST_P(MissingVolumeScenario, StartOfAllReplicasLeavesNoTrace) {
   converge_cluster();
 }
 
+TEST_P(MissingVolumeScenario, StartOfEmbeddedReplicasLeavesNoTrace) {
+  start_wrapped_cluster({.node = {.is_embedded = true}});
+  restart_on_other_volume(kAllIds);
+  expect_no_service();
+  expect_unchanged_disks(kAllIds);
+  restart_on_other_volume(kAllIds);
+  converge_cluster();
+}
+
 TEST_P(MissingVolumeScenario, StartOfAllReplicasAfterARebootLeavesNoTrace) {
   start_wrapped_cluster();
   power_off_nodes(kAllIds);
