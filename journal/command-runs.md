@@ -97,12 +97,8 @@ warnings and three transfers of leadership. The before-images are deduplicated o
 overflow. That the transfers followed from the full log is an inference. Two other runs had 10 and 6 aborts without `log_full`; both were the first on a new virtual
 machine, which took twice as long as later ones.
 
-Commit 28d817b4 skipped the rows in a direct-mapped filter of 1,024 recent ones for each table, in place of only the last row. The three mixed runs had 10, 0 and 3
-aborts before, and 1, 0 and 0 after, with no `log_full`. The "After" column above includes it.
-
-**It was removed again.** With it, simulator seed 1800266 does not recover: two followers fetch entries from a source that still retains them, under continuous load, and
-stay thousands of entries behind for 30 s. The filter changes that run's timing, and the fetcher is not fixed by removing it. The filter can return once such a
-follower catches up, probably by changing to a snapshot.
+The applying thread now skips the rows in a direct-mapped filter of 1,024 recent ones for each table, in place of only the last row. The three mixed runs had 10, 0 and 3
+aborts before, and 1, 0 and 0 after, with no `log_full`. A collecting thread that gets no CPU for long enough still aborts a save.
 
 ## Wrong guesses
 

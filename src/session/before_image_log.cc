@@ -12,6 +12,7 @@ namespace {
 
 // The cache misses of this many images overlap.
 constexpr std::size_t kCollectedGroupSize = 32;
+constexpr std::uint64_t kOpeningTagStep = std::uint64_t{1} << 40;  // An ImageHeader has 40 bits for an index.
 
 BeforeImageLimits select_limits(std::span<TableSet* const> table_sets, const BeforeImageLimits& limits) {
   if (limits.queue_bytes != 0) return limits;
@@ -58,7 +59,10 @@ BeforeImageLog::Recorder::Recorder(BeforeImageLog& log, TableStorage& storage, s
 
 void BeforeImageLog::Recorder::start_recording() {
   table.recorder = this;
-  last_index_ = table.capacity;
+  opening_tag_ += kOpeningTagStep;
+  if (opening_tag_ != 0) return;
+  opening_tag_ = kOpeningTagStep;
+  recent_rows_ = {};
 }
 
 [[gnu::flatten]] void BeforeImageLog::Recorder::record_rows(std::size_t first_index, std::size_t row_count) {
@@ -70,7 +74,8 @@ void BeforeImageLog::Recorder::start_recording() {
   for (std::size_t index = first_index; index < first_index + row_count; ++index) {
     const auto mask = static_cast<SlotMask>(
         recording_mask & ~released_masks[index / kTableBlockRowCount].load(std::memory_order_acquire));
-    if (mask == 0 || std::exchange(last_index_, index) == index) continue;
+    const std::uint64_t key = opening_tag_ | index;
+    if (mask == 0 || std::exchange(recent_rows_[index % recent_rows_.size()], key) == key) continue;
     log_.push_record(ImageHeader::create_header(number_, index, mask),
                      {table.rows + index * table.row_size_bytes, table.row_size_bytes});
   }

@@ -102,7 +102,9 @@ class BeforeImageLog {
    private:
     BeforeImageLog& log_;
     std::size_t number_;
-    std::size_t last_index_ = 0;  // Of the last row recorded since the last opening.
+    std::uint64_t opening_tag_ = 0;  // Differs for each opening, in the bits above a row's index.
+    // Direct-mapped by index: rows that were recorded, each with the opening_tag_ of that time.
+    std::array<std::uint64_t, 1024> recent_rows_{};
   };
 
   static SlotMask get_slot_mask(std::size_t slot) { return static_cast<SlotMask>(1U << slot); }

@@ -102,6 +102,16 @@ TEST_F(BeforeImageLogTest, TableIsRecordedUntilEveryViewHasReleasedAllOfIt) {
   }
 }
 
+TEST_F(BeforeImageLogTest, RepeatedChangesOfAFewRowsDoNotFillTheQueue) {
+  create_log({.queue_bytes = 4 * kKibibyte, .heap_bytes = 16 * kKibibyte});
+  for (int round = 0; round < 2; ++round) {
+    const std::vector<TestRow> rows = copy_live_rows();
+    log->open_view(kSnapshot);
+    for (std::size_t count = 0; count < 1000; ++count) write_row(count % 20);
+    EXPECT_EQ(scan_rows(*log->take_view(kSnapshot)), rows);
+  }
+}
+
 TEST_F(BeforeImageLogTest, FullQueueOrHeapAbortsTheViewAndTheNextOneWorks) {
   create_log({.queue_bytes = 4 * kKibibyte, .heap_bytes = 16 * kKibibyte});
   for (const bool collects_images : {false, true}) {
