@@ -100,6 +100,9 @@ machine, which took twice as long as later ones.
 The applying thread now skips the rows in a direct-mapped filter of 1,024 recent ones for each table, in place of only the last row. The three mixed runs had 10, 0 and 3
 aborts before, and 1, 0 and 0 after, with no `log_full`. A collecting thread that gets no CPU for long enough still aborts a save.
 
+Commit e6979fec removed the filter for a while, because simulator seed 1800266 failed with it. The filter had only changed that run's timing; the fault was
+[in the stream server](bugs/streams/stream-server-sleeps-on-full-socket.md).
+
 ## Wrong guesses
 
 - Instructions looked like the limit. About a quarter fewer gave 12%. In the cluster, the ledger's `apply_command` alone takes 80 ns for under 400 instructions, and reading a mixed

@@ -44,6 +44,9 @@ class Connection {
   virtual TransferResult read_bytes(MutableBytes buffer) = 0;
   // May accept a prefix. The next call must start with the bytes that were not accepted, at any address.
   virtual TransferResult write_bytes(Bytes bytes) = 0;
+  // Blocks up to `timeout_ns`, so no Agent may call it. Returns whether the send buffer has space or the connection is
+  // closed. A write may be accepted even if it returns false.
+  virtual bool wait_writable(Nanoseconds timeout_ns) = 0;
   [[nodiscard]] virtual const ConnectionInfo& get_info() const = 0;
   // Returns the time since the other host last acknowledged anything, if retransmissions are unanswered, and otherwise
   // 0.

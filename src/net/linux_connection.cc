@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <algorithm>
 
@@ -24,6 +25,12 @@ TransferResult LinuxConnection::write_bytes(Bytes bytes) {
   const TransferResult result = tls_ == nullptr ? send_to_socket(socket_.get(), bytes) : tls_->write_bytes(bytes);
   if (loss_adapter_ && result.size_bytes > 0) loss_adapter_->record_write(socket_.get(), result.size_bytes);
   return result;
+}
+
+bool LinuxConnection::wait_writable(Nanoseconds timeout_ns) {
+  pollfd request{.fd = socket_.get(), .events = POLLOUT};
+  const timespec timeout{.tv_sec = timeout_ns / kSecond, .tv_nsec = timeout_ns % kSecond};
+  return ppoll(&request, 1, &timeout, nullptr) > 0;
 }
 
 void LinuxConnection::release_connection() {

@@ -48,6 +48,7 @@ class LinuxConnection final : public Connection {
 
   TransferResult read_bytes(MutableBytes buffer) override;
   TransferResult write_bytes(Bytes bytes) override;
+  bool wait_writable(Nanoseconds timeout_ns) override;
   [[nodiscard]] const ConnectionInfo& get_info() const override { return info_; }
   [[nodiscard]] Nanoseconds get_unacknowledged_duration_ns() const override;
   [[nodiscard]] PacketKeys derive_packet_keys(std::uint64_t channel_id) const override;

@@ -44,6 +44,7 @@ class MemoryConnection final : public Connection {
 
   TransferResult read_bytes(MutableBytes /*buffer*/) override { return {}; }
   TransferResult write_bytes(Bytes /*bytes*/) override { return {}; }
+  bool wait_writable(Nanoseconds /*timeout_ns*/) override { return false; }
   [[nodiscard]] const ConnectionInfo& get_info() const override { return info; }
   [[nodiscard]] Nanoseconds get_unacknowledged_duration_ns() const override { return unacknowledged_duration_ns; }
   [[nodiscard]] PacketKeys derive_packet_keys(std::uint64_t channel_id) const override {

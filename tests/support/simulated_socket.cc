@@ -6,6 +6,19 @@
 #include "support/simulated_datagrams.h"
 
 namespace flatlog {
+namespace {
+
+// Blocks until `is_ready` or the timeout. Meanwhile `waiter` is the current fiber, which others wake.
+bool block_until_ready(Scheduler& scheduler, Fiber*& waiter, const std::function<bool()>& is_ready,
+                       Nanoseconds timeout_ns) {
+  // The call takes time even if a connection is ready, so that a loop around it cannot stop the simulation.
+  scheduler.sleep_for(std::min(timeout_ns, kMicrosecond));
+  waiter = scheduler.get_current_fiber();
+  const std::unique_ptr<Fiber*, void (*)(Fiber**)> waiter_guard(&waiter, [](Fiber** fiber) { *fiber = nullptr; });
+  return scheduler.wait_until(is_ready, timeout_ns - kMicrosecond);
+}
+
+}  // namespace
 
 std::pair<ConnectionPointer, ConnectionPointer> SimulatedSocket::create_pair(SimulatedEndpoint& first,
                                                                              SimulatedEndpoint& second,
@@ -53,6 +66,7 @@ TransferResult SimulatedSocket::read_bytes(MutableBytes buffer) {
   }
   if (arrived_bytes_ > 0) endpoint_.notify_activity();
   if (remote_ != nullptr && std::exchange(remote_->is_write_blocked_, false)) remote_->endpoint_.notify_activity();
+  if (remote_ != nullptr && remote_->writer_ != nullptr) remote_->writer_->wake();
   return {size_bytes};
 }
 
@@ -77,6 +91,14 @@ TransferResult SimulatedSocket::write_bytes(Bytes bytes) {
     remote_->enqueue_segment(accepted);
   }
   return {accepted.size()};
+}
+
+bool SimulatedSocket::is_writable() const {
+  return is_closed_ || remote_ == nullptr || remote_->get_unread_bytes() < network_.conditions_.buffer_size_bytes;
+}
+
+bool SimulatedSocket::wait_writable(Nanoseconds timeout_ns) {
+  return block_until_ready(network_.scheduler_, writer_, [this] { return is_writable(); }, timeout_ns);
 }
 
 void SimulatedSocket::release_connection() {
@@ -187,7 +209,8 @@ bool SimulatedPoller::has_input() const {
 }
 
 std::size_t SimulatedPoller::wait_readable(std::span<std::uint64_t> tokens, Nanoseconds timeout_ns) {
-  if (timeout_ns > 0) block_until_readable(timeout_ns);
+  if (timeout_ns > 0)
+    block_until_ready(scheduler_, waiter_, std::bind_front(&SimulatedPoller::has_input, this), timeout_ns);
   std::size_t token_count = 0;
   for (std::size_t index = 0; has_datagrams() && index < datagram_sockets_->sockets_.size(); ++index) {
     if (token_count < tokens.size() && datagram_sockets_->find_readable_socket(index) == index) {
@@ -200,14 +223,6 @@ std::size_t SimulatedPoller::wait_readable(std::span<std::uint64_t> tokens, Nano
     if (socket.is_readable()) tokens[token_count++] = socket.token_;
   }
   return token_count;
-}
-
-void SimulatedPoller::block_until_readable(Nanoseconds timeout_ns) {
-  // The call takes time even if a connection is ready, so that a loop around it cannot stop the simulation.
-  scheduler_.sleep_for(std::min(timeout_ns, kMicrosecond));
-  waiter_ = scheduler_.get_current_fiber();
-  const std::unique_ptr<Fiber*, void (*)(Fiber**)> waiter_guard(&waiter_, [](Fiber** waiter) { *waiter = nullptr; });
-  scheduler_.wait_until([this] { return has_input(); }, timeout_ns - kMicrosecond);
 }
 
 }  // namespace flatlog

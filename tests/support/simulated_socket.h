@@ -23,6 +23,7 @@ class SimulatedSocket final : public Connection {
 
   TransferResult read_bytes(MutableBytes buffer) override;
   TransferResult write_bytes(Bytes bytes) override;
+  bool wait_writable(Nanoseconds timeout_ns) override;
   [[nodiscard]] const ConnectionInfo& get_info() const override { return info_; }
   [[nodiscard]] PacketKeys derive_packet_keys(std::uint64_t channel_id) const override;
   DatagramSockets* get_datagram_socket() override { return datagram_socket_.get(); }
@@ -43,6 +44,7 @@ class SimulatedSocket final : public Connection {
 
   [[nodiscard]] bool is_readable() const { return arrived_bytes_ > 0 || is_closed_; }
   [[nodiscard]] std::size_t get_unread_bytes() const { return input_.size() - read_offset_; }
+  [[nodiscard]] bool is_writable() const;
   std::size_t draw_transfer_size(std::size_t size_bytes);
   void send_frames(Bytes bytes);
   void enqueue_segment(Bytes bytes);
@@ -58,6 +60,7 @@ class SimulatedSocket final : public Connection {
   ConnectionInfo info_;
   SimulatedSocket* remote_ = nullptr;
   SimulatedPoller* poller_ = nullptr;
+  Fiber* writer_ = nullptr;  // Blocked in wait_writable.
   std::unique_ptr<DatagramSockets> datagram_socket_;
   std::uint64_t token_ = 0;
 
@@ -95,7 +98,6 @@ class SimulatedPoller final : public Poller {
   friend class SimulatedDatagramSockets;
 
   [[nodiscard]] bool has_datagrams() const;
-  void block_until_readable(Nanoseconds timeout_ns);
 
   Scheduler& scheduler_;
   std::vector<SimulatedSocket*> sockets_;

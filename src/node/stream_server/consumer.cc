@@ -154,6 +154,10 @@ void Consumer::send_heartbeat_if_due(const StreamRound& round) {
   send_frame(round, view_bytes(round.make_header(StreamFrameType::kHeartbeat, 0, is_node())));
 }
 
+void Consumer::wait_writable(Nanoseconds timeout_ns) {
+  if (connection_->wait_writable(timeout_ns)) retry_time_ns_ = 0;
+}
+
 void Consumer::flush_output(const StreamRound& round) {
   const auto size_bytes = static_cast<std::ptrdiff_t>(write_bytes(round, output_));
   output_.erase(output_.begin(), output_.begin() + size_bytes);

@@ -68,6 +68,9 @@ class Consumer {
   void send_frame(const StreamRound& round, Bytes frame);
   void send_heartbeat_if_due(const StreamRound& round);
 
+  // Blocks until the connection accepts more of the pending output, or for `timeout_ns`.
+  void wait_writable(Nanoseconds timeout_ns);
+
   // For a connection that this node has dialed: asks the other node to send a request on it.
   void send_offer(const StreamRound& round);
   // Ends a consumer that is_offer(), and returns its connection.

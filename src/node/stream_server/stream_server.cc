@@ -98,7 +98,7 @@ class ConsumerTask : public Task {
         output_queue_.push_consumer(consumers_, consumer);
       }
     }
-    if (interval_ns > 0) wait_for_next_round(interval_ns);
+    if (interval_ns > 0 && !wait_for_draining_node(round, interval_ns)) wait_for_next_round(interval_ns);
   }
 
  protected:
@@ -116,6 +116,16 @@ class ConsumerTask : public Task {
   ConsumerList& get_consumers() { return consumers_; }
 
  private:
+  // With a sleep instead, a node would get one socket buffer for each timer expiry, which can be less than the load.
+  // Returns false, without waiting, if no node is emptying its socket.
+  bool wait_for_draining_node(const StreamRound& round, Nanoseconds timeout_ns) {
+    const auto node = std::ranges::find_if(
+        consumers_, [&](const Consumer& consumer) { return consumer.is_node() && consumer.is_draining(round.now_ns); });
+    if (round.is_partitioned || node == consumers_.end()) return false;
+    node->wait_writable(timeout_ns);
+    return true;
+  }
+
   // Commits may wait for a follower's catch-up, so its share must not depend on the number of subscribers that replay.
   // Its fetcher limits the rate. The next round removes or passes on a node that has become ready for that.
   void serve_node_backlogs(const StreamRound& round) {

@@ -372,6 +372,28 @@ TEST_F(StreamScenario, ConsumerLeavesAFollowerWhoseLogHasStopped) {
   EXPECT_EQ(stream.get_source_id(), 2);
 }
 
+// One socket buffer for each timer expiry would be 400 kB/s, and the load is 1 MB/s.
+TEST_F(StreamScenario, FollowerCatchesUpUnderLoadWithSmallSocketBuffersAndLateTimers) {
+  ClusterOptions options{.replica_count = 3};
+  options.config.segment_size_bytes = kMebibyte;
+  options.node.max_timer_slack_ns = 10 * kMillisecond;
+  options.network.buffer_size_bytes = 2 * kKibibyte;
+  options.network.max_delay_ns = 50 * kMicrosecond;
+  start_cluster(options);
+  const auto run_load = [&](int duration_ms) {
+    for (int elapsed_ms = 0; elapsed_ms < duration_ms; elapsed_ms += 2) {
+      get_client().submit_command(2000);
+      advance_time(2 * kMillisecond);
+    }
+  };
+  crash_nodes({3});
+  run_load(500);
+  start_nodes({3});
+  run_load(1000);
+  ASSERT_GT(get_status(1).commit_index, 700);
+  EXPECT_LT(get_status(1).commit_index - get_status(3).commit_index, 20);
+}
+
 TEST_F(StreamScenario, FollowerThatCannotDialTheLeaderGetsASnapshotAndEntries) {
   start_cluster({.replica_count = 3});
   crash_nodes({3});

@@ -189,6 +189,19 @@ TEST_P(ConnectionTest, AcceptedBytesArriveWithoutAnotherWrite) {
   EXPECT_EQ(read_fully(*receiver, MutableBytes(bytes).first(sent_bytes)), sent_bytes);
 }
 
+TEST_P(ConnectionTest, FullConnectionBecomesWritableWhenTheReceiverReads) {
+  const auto [sender, receiver] = connect_pair(*client_);
+  std::vector<std::byte> bytes(16 * kMebibyte);
+  std::size_t sent_bytes = 0;
+  ASSERT_TRUE(wait_until([&] {
+    sent_bytes += fill_connection(*sender, bytes);
+    return !sender->wait_writable(kMillisecond);
+  }));
+  bytes.resize(sent_bytes);
+  ASSERT_EQ(read_fully(*receiver, bytes), sent_bytes);
+  EXPECT_TRUE(sender->wait_writable(30 * kSecond));
+}
+
 TEST_P(ConnectionTest, AcceptedBytesArriveAfterReleaseWithUnreadInput) {
   auto [receiver, sender] = connect_pair(*client_);
   std::vector<std::byte> bytes(16 * kMebibyte);
