@@ -34,6 +34,9 @@ An independent model tester, which wrote none of the product, ran these on one h
 | Outages of all hosts and restores, with wall clocks up to 40 days later or earlier each time | 6 | 84 | 84,900 |
 | `campaign.py`: upgrade, `drain`, `replace`, `revoke` and `switch-site` | 6 | 68 | 233,219 |
 
+A repeat at ff422ab7 had the same result in 23 runs with 487 faults and 28,109,097 requests, without the shifted clocks. It showed the outage
+below twice. Further runs at db94bb8b passed with 1 to 4 voters, and with event servers that followed an upgrade without an archive.
+
 - **Pipelines** send deposits of 1 without an id, so the ledger hides no duplicate, and each balance is the command's rank in a subscriber's copy of the log.
 - **Events** must equal the replies, add up to the listing, and be identical on both instances, in the history and in the group.
 - **Full logs** come from an `RLIMIT_FSIZE` between the sizes of a segment and a snapshot. Slow saves alone only caused `log_full`.
@@ -48,7 +51,7 @@ An independent model tester, which wrote none of the product, ran these on one h
 - **`flatlog stalls` reported a leader change when only the quorum had returned** (fixed in d92ecdc6).
 
 Not faults: libfaketime makes an absolute `timerfd_settime` fail also for the monotonic clock, which aborted a node in two further runs.
-Not checked: separate hosts, power loss, embedded state machines, event servers with TLS or without an archive, and latency.
+Not checked: separate hosts, power loss, embedded state machines, event servers with TLS, and latency.
 
 ## Results at 64783f3
 
