@@ -32,11 +32,12 @@ BlockingClient::~BlockingClient() { loop_->close_all_sessions(kCloseTimeoutNs); 
 
 Completion BlockingClient::execute_command(Bytes command, Nanoseconds timeout_ns) {
   const Nanoseconds deadline_ns = compute_deadline(read_monotonic_ns(), timeout_ns);
-  const Completion completion = execute_request(&EventLoop::submit_command, command, timeout_ns);
+  Completion completion = execute_request(&EventLoop::submit_command, command, timeout_ns);
   // kSessionExpired guarantees that the command was not applied, so a new session may submit it.
   if (completion.status != Status::kSessionExpired) return completion;
   const Nanoseconds remaining_ns = deadline_ns - read_monotonic_ns();
-  return remaining_ns > 0 ? execute_request(&EventLoop::submit_command, command, remaining_ns) : completion;
+  if (remaining_ns <= 0) return completion;
+  return execute_request(&EventLoop::submit_command, command, remaining_ns);
 }
 
 Completion BlockingClient::execute_query(Bytes query, Nanoseconds timeout_ns) {
