@@ -102,6 +102,11 @@ partitions and 23% decode the rows, both in parallel. A save wrote 140 MB/s with
 
 **Five replicas of 200 million holds** started together in 5.0 s from snapshots in memory. The one run with saves missed its p99.99 by a factor
 of 23, with 4.6 s of steal; a run of `peak.toml` with 2.6 s of steal had 5,079 µs. But the requests between saves were nearly clean, and p99
-rose by 1.6 times, so the saves probably contribute. Not yet tried: a run without steal, and the split of its tail by stage, which the script now prints.
+rose by 1.6 times, so the saves probably contribute. Two more runs of 30 s, with 3.3 and 5.4 s of steal, had 5,112 and 5,308 µs. Of their slowest requests'
+6.5 ms, 3.3 to 4.0 lay between the read and the append, and the flight recorder named leader pauses of up to 6.8 ms. Two or more replicas saved in every second. Per second, the p99.99 had a
+median of about 750 µs. Of the 10 seconds with at most 10 ms of steal on the spinning CPUs, 8 had 206 to 250 µs, and the others 1,155 and 1,663; the two worst seconds had 80 and 140 ms of steal.
+A third run, on a host that stole 259 s, had one second without it, at 2,073 µs. So saves alone need not
+exceed the target, but they may provoke the steal: a peak with a small state on the same machine had 7 ms of steal per second against 110 to 180. A save rate near the default cannot be
+tested on one host: the pacer must finish before the log fills, and 3.6 GB at 32 MiB/s needs over 20 GB of log per replica. That needs five hosts.
 
 **A packed hold is not faster than a record** in a table that fits the caches: 375 against 337 ns per command with a million holds.
