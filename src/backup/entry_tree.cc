@@ -24,7 +24,7 @@ bool EntryTree::add_entries(Bytes entries, bool are_committed) {
     const Index commit_index = are_committed ? header.index : header.index - header.commit_distance;
     if (commit_index <= commit_index_) continue;
     commit_index_ = commit_index;
-    commit_witness_ = key;
+    commit_index_key_ = key;
   }
   return nodes_.size() > initial_count;
 }
@@ -39,7 +39,7 @@ std::vector<const EntryTree::Node*> EntryTree::list_path(Key last) const {
 std::vector<std::byte> EntryTree::take_committed_entries() {
   std::vector<std::byte> entries;
   if (commit_index_ <= root_.index) return entries;
-  for (const Node* node : list_path(commit_witness_)) {
+  for (const Node* node : list_path(commit_index_key_)) {
     if (node->id.index > commit_index_) break;
     entries.insert(entries.end(), node->bytes.begin(), node->bytes.end());
     root_ = node->id;

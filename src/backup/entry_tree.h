@@ -37,7 +37,7 @@ class EntryTree {
   EntryId root_;
   std::map<Key, Node> nodes_;  // All are descendants of the root.
   Index commit_index_ = 0;     // The highest that an entry has recorded.
-  Key commit_witness_;         // That entry.
+  Key commit_index_key_;       // That entry.
 };
 
 }  // namespace flatlog

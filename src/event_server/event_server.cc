@@ -3,7 +3,7 @@
 #include "base/logging.h"
 #include "config/config_file.h"
 #include "disk/volatile_storage.h"
-#include "event_server/revocation_keeper.h"
+#include "event_server/revocation_store.h"
 #include "events/event_follower.h"
 #include "kafka/broker.h"
 #include "net/linux_network.h"
@@ -160,7 +160,7 @@ class EventServer {
   service::Transport transport_;
   service::Transport metrics_transport_;
   EventStore store_;
-  RevocationKeeper revocations_;
+  RevocationStore revocations_;
   std::unique_ptr<EventFollower> follower_;
   std::unique_ptr<ServerExtension> extension_;
   kafka::Broker broker_;

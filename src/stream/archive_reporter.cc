@@ -56,7 +56,7 @@ void ArchiveReporter::start_reports(Index synced_index, Index gap_index) {
                               StreamConnectionOptions{.type = StreamFrameType::kReportArchive,
                                                       .first_index = synced_index + 1,
                                                       .last_index = gap_index == 0 ? kMaxIndex : gap_index,
-                                                      .silence_timeout_ns = kReportTimeoutNs});
+                                                      .idle_timeout_ns = kReportTimeoutNs});
   }
 }
 

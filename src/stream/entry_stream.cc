@@ -55,7 +55,7 @@ StreamConnectionOptions EntryStream::get_connection_options(StreamFrameType type
           .first_index = get_next_index(),
           .last_index = std::max(get_last_index(), get_next_index()),
           .max_payload_bytes = options_.max_batch_bytes,
-          .silence_timeout_ns = timing_.silence_timeout_ns,
+          .idle_timeout_ns = timing_.idle_timeout_ns,
           .offers = options_.offers};
 }
 
@@ -71,7 +71,7 @@ std::optional<SnapshotInfo> EntryStream::download_snapshot(const SnapshotHandler
                         .selector = selector_,
                         .rate_meter = rate_meter_,
                         .request = get_connection_options(StreamFrameType::kDownloadSnapshot),
-                        .silence_timeout_ns = download_timeout_ns_,
+                        .idle_timeout_ns = download_timeout_ns_,
                         .adopt_notice = [this](StreamConnection& connection) { adopt_notice(connection); },
                         .max_interruption_count = options_.max_interruption_count,
                         .avoids_snapshot = options_.avoids_snapshot,
@@ -153,7 +153,7 @@ std::optional<EntryBatch> EntryStream::receive_batch(Nanoseconds timeout_ns) {
 // staleness on to its consumers, so it takes the next one from a new connection.
 void EntryStream::update_up_to_date_time() {
   needs_new_connection_ =
-      policy_.role == ReaderRole::kObserver && connection_->get_max_input_delay_ns() > timing_.silence_timeout_ns;
+      policy_.role == ReaderRole::kObserver && connection_->get_max_input_delay_ns() > timing_.idle_timeout_ns;
   if (!needs_new_connection_ && !is_assumed_staleness(connection_->get_last_header().staleness_ns))
     up_to_date_time_ns_ = std::max(up_to_date_time_ns_, connection_->get_up_to_date_time_ns());
 }
@@ -175,8 +175,8 @@ void EntryStream::handle_heartbeat(const StreamFrame& frame) {
   if (cursor_.has_conflict(frame.get_heartbeat_state().committed_id)) throw_conflict(header);
   if (is_current) raise_commit_index(header.commit_index);
   if (is_behind && is_current && policy_.verifies_position()) check_log_end(frame);
-  const bool is_witness = connection_->get_source().is_witness;
-  if (is_idle && !is_behind && is_current && !is_witness) {
+  const bool is_commit_index_source = connection_->get_source().is_commit_index_source;
+  if (is_idle && !is_behind && is_current && !is_commit_index_source) {
     selector_.restart_unavailable_timeout();
     if (!policy_.expects_entries()) return mark_source_healthy();
   }
@@ -184,11 +184,11 @@ void EntryStream::handle_heartbeat(const StreamFrame& frame) {
   // while the cluster has no leader.
   const bool is_stale = timing_.is_stale(header.staleness_ns);
   const bool leaves_at_once =
-      is_witness || (is_behind && is_current && get_commit_index() < previous_index) ||
+      is_commit_index_source || (is_behind && is_current && get_commit_index() < previous_index) ||
       (is_idle && (is_stale || (is_behind && policy_.expects_entries())) && selector_.is_first_pass());
   // An observer replaces its own silent source before it becomes stale.
   const bool may_recover = is_idle && !is_behind && !is_current && !is_stale;
-  if (leaves_at_once || (!may_recover && clock_.get_monotonic_ns() - progress_time_ns_ >= timing_.silence_timeout_ns)) {
+  if (leaves_at_once || (!may_recover && clock_.get_monotonic_ns() - progress_time_ns_ >= timing_.idle_timeout_ns)) {
     connection_->throw_failure(DisconnectReason::kStale,
                                fmt::format("it does not send index {}; commit_index={} staleness_ms={}",
                                            get_next_index(), header.commit_index, header.staleness_ns / kMillisecond));
@@ -215,7 +215,7 @@ void EntryStream::adopt_notice(StreamConnection& connection) {
 }
 
 void EntryStream::mark_source_healthy() {
-  CHECK(!connection_->get_source().is_witness);
+  CHECK(!connection_->get_source().is_commit_index_source);
   progress_time_ns_ = clock_.get_monotonic_ns();
   selector_.record_progress();
   if (std::exchange(is_source_healthy_, true)) return;

@@ -5,20 +5,21 @@
 namespace flatlog {
 namespace {
 
-using Action = OutageVerdict::Action;
+using Action = OutageDecision::Action;
 
 constexpr std::size_t kMaxReportedDisconnectCount = 9;
 constexpr std::size_t kMinConflictPassCount = 3;  // Corruption in transit does not recur.
 
 // Whether the node may have the next entry, and its attempts show less than retention_timeout_ns of silence.
-bool is_silence_too_short(const SourceState& state, const StreamPolicy& policy) {
-  return state.answers.failure && policy.is_subscriber() && state.silence && !state.lacks_next_entry() &&
-         state.get_last_failure_time_ns() - state.silence->get_first_timeout_ns() < policy.retention_timeout_ns;
+bool is_idle_time_too_short(const SourceState& state, const StreamPolicy& policy) {
+  return state.answers.failure && policy.is_subscriber() && state.unresponsive_node && !state.lacks_next_entry() &&
+         state.get_last_failure_time_ns() - state.unresponsive_node->get_first_timeout_ns() <
+             policy.retention_timeout_ns;
 }
 
 // A node that is full or slow may still have the next entry.
 bool is_undecided(const SourceState& state, const Outage& outage, const StreamPolicy& policy, Nanoseconds now_ns) {
-  if (is_silence_too_short(state, policy)) return true;
+  if (is_idle_time_too_short(state, policy)) return true;
   if (!state.answers.failure || state.lacks_next_entry() || policy.retention_timeout_ns == 0) return false;
   switch (state.answers.failure->reason) {
     case DisconnectReason::kClosed:
@@ -27,7 +28,7 @@ bool is_undecided(const SourceState& state, const Outage& outage, const StreamPo
     case DisconnectReason::kTooManySubscribers:
       return !policy.skips_full_nodes();
     case DisconnectReason::kTimeout:
-      return state.get_silence_ns(now_ns) < policy.retention_timeout_ns;
+      return state.get_idle_time_ns(now_ns) < policy.retention_timeout_ns;
     default:
       return false;
   }
@@ -40,9 +41,9 @@ bool may_retain_next_entry(ReplicaId id, const SourceState& state, const std::op
 }
 
 // Only a subscriber may skip entries. Any other reader continues from a snapshot, and so waits for no stopped node.
-OutageVerdict classify_gap(const SourceStates& states, const Outage& outage, const StreamPolicy& policy,
-                           Nanoseconds now_ns) {
-  OutageVerdict verdict{.first_available_index = outage.first_available_index};
+OutageDecision classify_gap(const SourceStates& states, const Outage& outage, const StreamPolicy& policy,
+                            Nanoseconds now_ns) {
+  OutageDecision decision{.first_available_index = outage.first_available_index};
   Nanoseconds shortest_wait_ns = kNoDeadline;
   for (const auto& [id, state] : states) {
     if (!may_retain_next_entry(id, state, outage.membership)) continue;
@@ -50,21 +51,21 @@ OutageVerdict classify_gap(const SourceStates& states, const Outage& outage, con
     if (policy.is_subscriber() && !outage.membership && !state.is_observer) {
       return {.first_available_index = outage.first_available_index, .restarts_waits = true};
     }
-    verdict.awaited_ids.push_back(id);
+    decision.awaited_ids.push_back(id);
     const Nanoseconds wait_ns = state.get_last_failure_time_ns() - state.get_wait_start_ns(now_ns);
     shortest_wait_ns = std::clamp<Nanoseconds>(wait_ns, 0, shortest_wait_ns);
   }
   if (!policy.is_subscriber() ||
       shortest_wait_ns >= std::min(policy.retention_timeout_ns, policy.unavailable_timeout_ns)) {
-    verdict.action = Action::kReportGap;
+    decision.action = Action::kReportGap;
   }
-  return verdict;
+  return decision;
 }
 
 }  // namespace
 
-OutageVerdict classify_outage(const SourceStates& states, const Outage& outage, const StreamPolicy& policy,
-                              std::size_t source_count, Index restored_index, Nanoseconds now_ns) {
+OutageDecision classify_outage(const SourceStates& states, const Outage& outage, const StreamPolicy& policy,
+                               std::size_t source_count, Index restored_index, Nanoseconds now_ns) {
   CHECK(outage.pass_count > 0 && source_count > 0);
   const Disconnects failures = list_failures(states);
   const std::optional<Index>& first_available_index = outage.first_available_index;
@@ -76,27 +77,27 @@ OutageVerdict classify_outage(const SourceStates& states, const Outage& outage, 
                                      count_reason(failures, DisconnectReason::kCorrupt) > source_count / 2);
   if (is_decided && has_conflict && outage.pass_count >= kMinConflictPassCount) return {Action::kReportConflict};
 
-  OutageVerdict verdict{.first_available_index = has_conflict ? std::nullopt : first_available_index};
-  if (is_decided && verdict.first_available_index) {
+  OutageDecision decision{.first_available_index = has_conflict ? std::nullopt : first_available_index};
+  if (is_decided && decision.first_available_index) {
     if (policy.is_subscriber() && first_available_index == restored_index) {
       return {Action::kContinueAfterRestore, first_available_index};
     }
-    verdict = classify_gap(states, outage, policy, now_ns);
-    if (!verdict.restarts_waits) return verdict;
+    decision = classify_gap(states, outage, policy, now_ns);
+    if (!decision.restarts_waits) return decision;
   }
   // The wait for a node's first answer has a limit, unlike one for a node that answers and times out in turn. The
   // longer timeout must not preempt the report of a gap.
   const bool awaits_first_answer = std::ranges::any_of(states, [&](const auto& pair) {
-    return is_silence_too_short(pair.second, policy) && !pair.second.answers.attempt_time_ns;
+    return is_idle_time_too_short(pair.second, policy) && !pair.second.answers.attempt_time_ns;
   });
   if (first_available_index && awaits_first_answer && policy.retention_timeout_ns < policy.unavailable_timeout_ns) {
-    return verdict;
+    return decision;
   }
   const bool has_timed_out = outage.start_time_ns && now_ns - *outage.start_time_ns >= policy.unavailable_timeout_ns;
   if (has_timed_out || count_reason(failures, DisconnectReason::kRejected) == source_count) {
-    verdict.action = Action::kReportUnavailable;
+    decision.action = Action::kReportUnavailable;
   }
-  return verdict;
+  return decision;
 }
 
 Disconnects list_failures(const SourceStates& states) {

@@ -4,8 +4,8 @@
 #include <map>
 #include <optional>
 
-#include "stream/silent_node.h"
 #include "stream/stream_policy.h"
+#include "stream/unresponsive_node.h"
 
 namespace flatlog {
 
@@ -23,21 +23,21 @@ struct SourceState {
   [[nodiscard]] bool lacks_next_entry() const { return answers.has_recycled_entry || answers.cannot_send_entry; }
   // The time up to which the node is known to have failed. It may have recovered since.
   [[nodiscard]] Nanoseconds get_last_failure_time_ns() const {
-    return silence ? silence->get_last_failure_time_ns() : answers.attempt_time_ns.value_or(0);
+    return unresponsive_node ? unresponsive_node->get_last_failure_time_ns() : answers.attempt_time_ns.value_or(0);
   }
-  [[nodiscard]] Nanoseconds get_silence_ns(Nanoseconds now_ns) const {
-    return silence ? now_ns - silence->get_first_timeout_ns() : 0;
+  [[nodiscard]] Nanoseconds get_idle_time_ns(Nanoseconds now_ns) const {
+    return unresponsive_node ? now_ns - unresponsive_node->get_first_timeout_ns() : 0;
   }
   // When the wait for the node has begun, or would if it began now.
   [[nodiscard]] Nanoseconds get_wait_start_ns(Nanoseconds now_ns) const {
-    return wait_start_time_ns.value_or(now_ns - get_silence_ns(now_ns));
+    return wait_start_time_ns.value_or(now_ns - get_idle_time_ns(now_ns));
   }
 
   bool is_observer = false;
   std::optional<StreamSource> former_source;  // Set once it is known to have left the membership.
   SourceAnswers answers;
   // These two outlast a seek, so that the next gap is not delayed again.
-  std::optional<SilentNode> silence;
+  std::optional<UnresponsiveNode> unresponsive_node;
   std::optional<Nanoseconds> wait_start_time_ns;  // Since when the report of a gap has waited for it.
 };
 
@@ -52,7 +52,7 @@ struct Outage {
   std::optional<Index> first_available_index;  // The lowest of this pass.
 };
 
-struct OutageVerdict {
+struct OutageDecision {
   enum class Action : std::uint8_t {
     kRetry,
     kReportConflict,
@@ -69,8 +69,8 @@ struct OutageVerdict {
 
 // Decides what follows a finished pass over `source_count` sources. `restored_index` is the first index of a cluster
 // that was restored up to the stream's position.
-OutageVerdict classify_outage(const SourceStates& states, const Outage& outage, const StreamPolicy& policy,
-                              std::size_t source_count, Index restored_index, Nanoseconds now_ns);
+OutageDecision classify_outage(const SourceStates& states, const Outage& outage, const StreamPolicy& policy,
+                               std::size_t source_count, Index restored_index, Nanoseconds now_ns);
 
 using Disconnects = std::map<ReplicaId, Disconnect>;
 

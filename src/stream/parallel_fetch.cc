@@ -23,7 +23,7 @@ ParallelFetch::ParallelFetch(const Config& config, Network& network, Clock& cloc
       max_range_entry_count_(kRangeSizeBytes / entry_size_bytes),
       heartbeat_connection_(network, clock, options_.sources.front(),
                             {.first_index = kMaxIndex,
-                             .silence_timeout_ns = 2 * StreamTiming(config).max_staleness_ns,
+                             .idle_timeout_ns = 2 * StreamTiming(config).max_staleness_ns,
                              .offers = options_.offers}),
       interval_start_ns_(clock.get_monotonic_ns()) {}
 

@@ -115,16 +115,16 @@ std::optional<DownloadedSnapshot> SnapshotSearch::download_snapshot(const Snapsh
     const bool has_answer = count_reason(disconnects, kNoSnapshot) > 0;
     bool is_decided = !has_refusal;
     if (count_reason(disconnects, kTimeout) > 0) {
-      silence_timeout_ns = std::min(2 * silence_timeout_ns, timing.max_silence_timeout_ns / 2);
-      is_decided &= had_answer && now_ns - start_time_ns + silence_timeout_ns > policy.retention_timeout_ns;
+      idle_timeout_ns = std::min(2 * idle_timeout_ns, timing.max_idle_timeout_ns / 2);
+      is_decided &= had_answer && now_ns - start_time_ns + idle_timeout_ns > policy.retention_timeout_ns;
     }
     // A timeout before the first answer may be due to the reader's own partition.
     had_answer = has_answer;
     if (!has_answer) start_time_ns = now_ns;
     if ((is_decided || policy.is_node() || policy.retention_timeout_ns == 0) && has_answer) return std::nullopt;
     // Each call restarts retention_timeout_ns, so a shorter unavailable_timeout_ns must not interrupt that wait.
-    const bool awaits_only_silent_nodes = has_answer && !has_refusal;
-    if ((!awaits_only_silent_nodes && now_ns - *failure_time_ns >= policy.unavailable_timeout_ns) ||
+    const bool awaits_only_unresponsive_nodes = has_answer && !has_refusal;
+    if ((!awaits_only_unresponsive_nodes && now_ns - *failure_time_ns >= policy.unavailable_timeout_ns) ||
         count_reason(disconnects, kRejected) == selector.get_sources().size()) {
       throw_unavailable(disconnects, selector.get_sources().size());
     }
@@ -144,7 +144,7 @@ void SnapshotSearch::check_snapshot_history(const StreamConnection& connection, 
 std::optional<DownloadedSnapshot> SnapshotSearch::run_download_pass(const SnapshotHandler& handle_snapshot,
                                                                     Disconnects& disconnects, bool& was_interrupted) {
   SourceList sources = selector.get_sources();
-  std::ranges::stable_partition(sources, [&](const auto& source) { return !selector.is_silent(source.id); });
+  std::ranges::stable_partition(sources, [&](const auto& source) { return !selector.is_unresponsive(source.id); });
   SourcePass pass(sources);
   std::multimap<double, StreamSource, std::greater<>> slow_sources;  // By bytes per second.
   std::size_t abandoned_count = 0;
@@ -155,7 +155,7 @@ std::optional<DownloadedSnapshot> SnapshotSearch::run_download_pass(const Snapsh
         !pass.is_finished() && !selector.is_pinned() && abandoned_count < kMaxAbandonedDownloadCount;
     const StreamSource source =
         is_monitored || slow_sources.empty() ? pass.take_source() : slow_sources.extract(slow_sources.begin()).mapped();
-    request.silence_timeout_ns = silence_timeout_ns;
+    request.idle_timeout_ns = idle_timeout_ns;
     StreamConnection connection(network, clock, source, request);
     std::optional<SnapshotDownload> download;
     std::optional<MonitoredDownload> monitored;
@@ -175,7 +175,7 @@ std::optional<DownloadedSnapshot> SnapshotSearch::run_download_pass(const Snapsh
       SnapshotReader* content = &*download;
       if (is_monitored) content = &monitored.emplace(*download, connection, clock, rate_meter);
       handle_snapshot(download->get_term(), info, *content);
-      silence_timeout_ns = timing.max_staleness_ns;
+      idle_timeout_ns = timing.max_staleness_ns;
       return DownloadedSnapshot{info, connection.get_term_starts().find_start(info.last_id.term), source.id};
     } catch (const StreamFailure& failure) {
       adopt_notice(connection);

@@ -32,7 +32,7 @@ struct SnapshotSearch {
   const SourceSelector& selector;
   const RateMeter& rate_meter;
   StreamConnectionOptions request;
-  Nanoseconds& silence_timeout_ns;  // Doubles after a pass with a timeout, until a download succeeds.
+  Nanoseconds& idle_timeout_ns;  // Doubles after a pass with a timeout, until a download succeeds.
   std::function<void(StreamConnection&)> adopt_notice;
   // See EntryStreamOptions.
   std::size_t max_interruption_count;

@@ -16,7 +16,7 @@ void SourceProbes::start_probes(const SourceList& candidates, bool is_source_sta
     source.avoids_leader = !is_source_stale;
     connections_.emplace_back(
         network_, clock_, source,
-        StreamConnectionOptions{.first_index = kMaxIndex, .silence_timeout_ns = 2 * timing_.max_staleness_ns});
+        StreamConnectionOptions{.first_index = kMaxIndex, .idle_timeout_ns = 2 * timing_.max_staleness_ns});
   }
 }
 

@@ -17,7 +17,7 @@ class SourceProbes {
   void restart_interval() { start_time_ns_ = clock_.get_monotonic_ns(); }
   [[nodiscard]] bool is_due(bool is_source_stale) const {
     return clock_.get_monotonic_ns() - start_time_ns_ >=
-           (is_source_stale ? timing_.silence_timeout_ns : timing_.probe_interval_ns);
+           (is_source_stale ? timing_.idle_timeout_ns : timing_.probe_interval_ns);
   }
   // Dials the next one of `candidates`, or the next few for a stale source. They must have committed `index`.
   void start_probes(const SourceList& candidates, bool is_source_stale, Index index);

@@ -18,7 +18,7 @@ SourceSelector::SourceSelector(const Config& config, Network& network, Clock& cl
   CHECK(!sources_.empty());
   for (const NodeConfig& node : config.nodes) {
     states_[node.id].is_observer = node.is_observer;
-    if (is_pinned() && !node.is_observer) witnesses_.push_back({node.id, node.address});
+    if (is_pinned() && !node.is_observer) commit_index_sources_.push_back({node.id, node.address});
   }
 }
 
@@ -33,7 +33,7 @@ void SourceSelector::use_gap_memory(GapMemory& memory, Index first_index) {
     if (source != sources_.end() && source->address != node.source.address) continue;
     SourceState& state = states_[node.source.id];
     state.wait_start_time_ns = node.wait_start_time_ns;
-    if (node.first_timeout_ns) state.silence.emplace(*node.first_timeout_ns, node.last_failure_time_ns);
+    if (node.first_timeout_ns) state.unresponsive_node.emplace(*node.first_timeout_ns, node.last_failure_time_ns);
     if (node.is_former_member && source != sources_.end()) state.former_source = *source;
   }
 }
@@ -44,16 +44,17 @@ void SourceSelector::store_gap(Index missing_index) const {
   for (const StreamSource& source : sources_) {
     if (!states_.contains(source.id)) continue;
     const SourceState& state = states_.at(source.id);
-    gap.nodes.push_back({source, state.former_source.has_value(),
-                         state.silence ? std::optional(state.silence->get_first_timeout_ns()) : std::nullopt,
-                         state.get_last_failure_time_ns(), state.wait_start_time_ns});
+    gap.nodes.push_back(
+        {source, state.former_source.has_value(),
+         state.unresponsive_node ? std::optional(state.unresponsive_node->get_first_timeout_ns()) : std::nullopt,
+         state.get_last_failure_time_ns(), state.wait_start_time_ns});
   }
   gap_memory_->store_gap(cluster_id_, std::move(gap));
 }
 
 void SourceSelector::add_members(const Membership& membership) {
   const std::size_t previous_count = sources_.size();
-  add_member_sources(is_pinned() ? witnesses_ : sources_, membership, local_id_);
+  add_member_sources(is_pinned() ? commit_index_sources_ : sources_, membership, local_id_);
   // No pass may conclude anything without the new members.
   for (const StreamSource& source : std::span(sources_).subspan(previous_count)) pass_.add_source(source);
 }
@@ -82,7 +83,7 @@ void SourceSelector::remove_former_members(const Membership& membership, Replica
     // A later gap is not delayed again by one that stays silent.
     if (SourceState& state = states_[source.id]; !state.former_source) {
       state.former_source = source;
-      state.silence.reset();
+      state.unresponsive_node.reset();
     }
   }
   std::erase_if(sources_, is_removed);
@@ -107,10 +108,10 @@ void SourceSelector::select_source(ReplicaId first_id, ReplicaId last_id) {
 std::unique_ptr<StreamConnection> SourceSelector::take_ready_connection() {
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   for (auto& [id, state] : states_) {
-    if (!state.silence) continue;
-    const SilentNode::PollResult result = state.silence->poll_connection(timing_, now_ns);
-    if (result == SilentNode::PollResult::kHasInput) return state.silence->take_connection();
-    if (result == SilentNode::PollResult::kRefused) state.silence.reset();  // The next pass reports it.
+    if (!state.unresponsive_node) continue;
+    const UnresponsiveNode::PollResult result = state.unresponsive_node->poll_connection(timing_, now_ns);
+    if (result == UnresponsiveNode::PollResult::kHasInput) return state.unresponsive_node->take_connection();
+    if (result == UnresponsiveNode::PollResult::kRefused) state.unresponsive_node.reset();  // The next pass reports it.
   }
   return nullptr;
 }
@@ -124,33 +125,34 @@ bool SourceSelector::has_finished_pass() {
 }
 
 std::optional<Index> SourceSelector::conclude_pass(Index next_index) {
-  using enum OutageVerdict::Action;
+  using enum OutageDecision::Action;
   CHECK(pass_.is_finished());
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   retry_time_ns_ = now_ns + timing_.get_retry_delay_ns(outage_.pass_count++);
-  const OutageVerdict verdict = classify_outage(states_, outage_, policy_, sources_.size(),
-                                                compute_restored_first_index(next_index, cluster_id_), now_ns);
+  const OutageDecision decision = classify_outage(states_, outage_, policy_, sources_.size(),
+                                                  compute_restored_first_index(next_index, cluster_id_), now_ns);
   Disconnects failures = list_failures(states_);
   for (auto& [id, state] : states_) {
     state.answers.failure.reset();
-    if (verdict.restarts_waits) state.wait_start_time_ns.reset();
+    if (decision.restarts_waits) state.wait_start_time_ns.reset();
   }
-  for (const ReplicaId id : verdict.awaited_ids) states_[id].wait_start_time_ns = states_[id].get_wait_start_ns(now_ns);
+  for (const ReplicaId id : decision.awaited_ids)
+    states_[id].wait_start_time_ns = states_[id].get_wait_start_ns(now_ns);
   outage_.first_available_index.reset();
-  previous_available_index_ = verdict.first_available_index;
+  previous_available_index_ = decision.first_available_index;
   restart_pass(0, 0);
 
-  if (verdict.action == kReportConflict) throw LogConflict(next_index - 1);
-  if (verdict.action == kReportUnavailable) {
+  if (decision.action == kReportConflict) throw LogConflict(next_index - 1);
+  if (decision.action == kReportUnavailable) {
     outage_.start_time_ns.reset();
     throw_unavailable(failures, sources_.size());
   }
-  if (verdict.action == kRetry) return std::nullopt;
-  CHECK(verdict.first_available_index.has_value());
-  if (verdict.action == kContinueAfterRestore) return verdict.first_available_index;
+  if (decision.action == kRetry) return std::nullopt;
+  CHECK(decision.first_available_index.has_value());
+  if (decision.action == kContinueAfterRestore) return decision.first_available_index;
   store_gap(next_index);
-  std::erase_if(failures, [&](const auto& pair) { return std::ranges::count(verdict.awaited_ids, pair.first) == 0; });
-  throw IndexNotRetained(next_index, *verdict.first_available_index, verdict.awaited_ids,
+  std::erase_if(failures, [&](const auto& pair) { return std::ranges::count(decision.awaited_ids, pair.first) == 0; });
+  throw IndexNotRetained(next_index, *decision.first_available_index, decision.awaited_ids,
                          describe_disconnects(failures));
 }
 
@@ -159,20 +161,21 @@ std::unique_ptr<StreamConnection> SourceSelector::start_attempt(StreamConnection
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   const StreamSource source = pass_.take_source();
   if (source.is_fallback && policy_.is_node() && outage_.first_available_index) return nullptr;
-  if (source.is_witness) options.first_index = options.last_index = kMaxIndex;
+  if (source.is_commit_index_source) options.first_index = options.last_index = kMaxIndex;
   SourceState& state = states_[source.id];
   // A distant node would otherwise time out before each answer, which looks like a partition and restarts the waits.
   if (policy_.is_subscriber()) {
-    options.first_input_timeout_ns = std::min(2 * state.answers.delay_ns, timing_.max_silence_timeout_ns);
+    options.first_input_timeout_ns = std::min(2 * state.answers.delay_ns, timing_.max_idle_timeout_ns);
   }
   const auto connect = [&] { return std::make_unique<StreamConnection>(network_, clock_, source, options); };
-  if (!state.silence) return connect();
+  if (!state.unresponsive_node) return connect();
 
-  if (!state.silence->has_connection()) state.silence->add_connection(connect(), /*has_timed_out=*/false, now_ns);
-  const Nanoseconds silence_ns = timing_.silence_timeout_ns + state.get_silence_ns(now_ns);
+  if (!state.unresponsive_node->has_connection())
+    state.unresponsive_node->add_connection(connect(), /*has_timed_out=*/false, now_ns);
+  const Nanoseconds idle_time_ns = timing_.idle_timeout_ns + state.get_idle_time_ns(now_ns);
   if (!outage_.start_time_ns) outage_.start_time_ns = now_ns;
   state.answers.failure =
-      StreamFailure(source, DisconnectReason::kTimeout, fmt::format("no input for {} ms", silence_ns / kMillisecond))
+      StreamFailure(source, DisconnectReason::kTimeout, fmt::format("no input for {} ms", idle_time_ns / kMillisecond))
           .get_disconnect();
   return nullptr;
 }
@@ -190,11 +193,11 @@ bool SourceSelector::record_failure(const StreamFailure& failure, std::unique_pt
   SourceState& state = states_[source.id];
   state.answers.delay_ns = connection->get_first_input_delay_ns();
   if (failure.get_reason() == DisconnectReason::kTimeout) {
-    const bool is_first_timeout = !state.silence;
-    if (is_first_timeout) state.silence.emplace(now_ns);
-    state.silence->add_connection(std::move(connection), is_first_timeout, now_ns);
+    const bool is_first_timeout = !state.unresponsive_node;
+    if (is_first_timeout) state.unresponsive_node.emplace(now_ns);
+    state.unresponsive_node->add_connection(std::move(connection), is_first_timeout, now_ns);
   } else {
-    state.silence.reset();
+    state.unresponsive_node.reset();
     state.answers.attempt_time_ns = attempt_time_ns;
   }
   const bool is_answer = update_pass(failure, source, was_healthy);
@@ -211,13 +214,13 @@ bool SourceSelector::update_pass(const StreamFailure& failure, const StreamSourc
       return false;
     }
   }
-  if (failure.get_reason() == DisconnectReason::kStale && behind_time_ns_ && !source.is_witness) {
-    for (const StreamSource& witness : witnesses_) {
-      if (witness.id != source.id) pass_.add_witness(witness);
+  if (failure.get_reason() == DisconnectReason::kStale && behind_time_ns_ && !source.is_commit_index_source) {
+    for (const StreamSource& replica : commit_index_sources_) {
+      if (replica.id != source.id) pass_.add_commit_index_source(replica);
     }
   }
   if (!outage_.start_time_ns) outage_.start_time_ns = clock_.get_monotonic_ns();
-  return !source.is_witness;
+  return !source.is_commit_index_source;
 }
 
 void SourceSelector::record_answer(const StreamFailure& failure) {
@@ -259,7 +262,7 @@ bool SourceSelector::has_partition_ended(const StreamFailure& failure) {
 void SourceSelector::restart_waits() {
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   for (auto& [id, state] : states_) {
-    if (state.silence) state.silence.emplace(now_ns);
+    if (state.unresponsive_node) state.unresponsive_node.emplace(now_ns);
     state.wait_start_time_ns.reset();
   }
   // The longer timeout restarts too, so that it does not preempt the report of a gap.
@@ -272,7 +275,7 @@ Nanoseconds SourceSelector::record_lagging_node() {
 }
 
 void SourceSelector::record_success(ReplicaId id) {
-  states_[id].silence.reset();
+  states_[id].unresponsive_node.reset();
   states_[id].wait_start_time_ns.reset();
   end_outage();
 }
@@ -294,7 +297,7 @@ void SourceSelector::end_outage() {
 
 void SourceSelector::forget_failures() {
   for (auto& [id, state] : states_) {
-    state.silence.reset();
+    state.unresponsive_node.reset();
     state.wait_start_time_ns.reset();
   }
   gap_answer_ = {};
@@ -302,7 +305,7 @@ void SourceSelector::forget_failures() {
 
 void SourceSelector::close_connections() {
   for (auto& [id, state] : states_) {
-    if (state.silence) state.silence->take_connection();
+    if (state.unresponsive_node) state.unresponsive_node->take_connection();
   }
 }
 

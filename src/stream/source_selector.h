@@ -7,7 +7,7 @@
 
 namespace flatlog {
 
-// A pass tries each source once. It ends when one serves the stream, or with a verdict when all have failed.
+// A pass tries each source once. It ends when one serves the stream, or with a decision when all have failed.
 class SourceSelector {
  public:
   // `sources` is not empty. `local_id` is never added to them.
@@ -67,7 +67,9 @@ class SourceSelector {
   // It has one source, which may be the leader.
   [[nodiscard]] bool is_pinned() const { return !sources_.front().avoids_leader; }
   [[nodiscard]] ReplicaId get_leader_id() const { return leader_id_; }  // As last reported, or 0.
-  [[nodiscard]] bool is_silent(ReplicaId id) const { return states_.contains(id) && states_.at(id).silence; }
+  [[nodiscard]] bool is_unresponsive(ReplicaId id) const {
+    return states_.contains(id) && states_.at(id).unresponsive_node;
+  }
   [[nodiscard]] bool lacks_next_entry(ReplicaId id) const {
     return states_.contains(id) && states_.at(id).lacks_next_entry();
   }
@@ -79,7 +81,7 @@ class SourceSelector {
  private:
   void store_gap(Index missing_index) const;
   void remove_former_members(const Membership& membership, ReplicaId reporter_id, ReplicaId source_id);
-  // Returns false if the source is only deferred, or is a witness.
+  // Returns false if the source is only deferred, or is asked only for its commit index.
   bool update_pass(const StreamFailure& failure, const StreamSource& source, bool was_healthy);
   void record_answer(const StreamFailure& failure);
   // Whether the reader itself may have been partitioned until `failure`: before the first not_retained answer, or
@@ -95,7 +97,7 @@ class SourceSelector {
   ClusterId cluster_id_;
   ReplicaId local_id_;
   SourceList sources_;
-  SourceList witnesses_;  // Of a pinned stream: the replicas, whose leader knows the end of the log.
+  SourceList commit_index_sources_;  // Of a pinned stream: the replicas, whose leader knows the end of the log.
   SourceStates states_;
   ReplicaId leader_id_ = 0;
   ReplicaId retaining_id_ = 0;  // The node that last reported the lowest first available index.

@@ -123,9 +123,9 @@ void SourcePass::defer_fallback(StreamSource source) {
   remaining_.push_back(source);
 }
 
-void SourcePass::add_witness(StreamSource source) {
+void SourcePass::add_commit_index_source(StreamSource source) {
   source.avoids_leader = false;
-  source.is_witness = true;
+  source.is_commit_index_source = true;
   remove_source(source.id);
   remaining_.push_back(source);
 }

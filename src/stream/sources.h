@@ -16,8 +16,8 @@ struct StreamSource {
   Address address;
   std::size_t rank = 0;  // A consumer returns to a source of a lower rank when it is available again.
   bool avoids_leader = true;
-  bool is_fallback = false;  // It was not current, and no current source has served since.
-  bool is_witness = false;   // It is asked only for its commit index.
+  bool is_fallback = false;             // It was not current, and no current source has served since.
+  bool is_commit_index_source = false;  // It is asked only for its commit index.
 };
 
 // In order of preference.
@@ -55,7 +55,7 @@ class SourcePass {
   void append_source(const StreamSource& source) { remaining_.push_back(source); }
   void defer_leader(StreamSource source);
   void defer_fallback(StreamSource source);
-  void add_witness(StreamSource source);
+  void add_commit_index_source(StreamSource source);
   void remove_source(ReplicaId id);
 
  private:

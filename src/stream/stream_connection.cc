@@ -85,8 +85,8 @@ StreamConnection::StreamConnection(Network& network, Clock& clock, const StreamS
                .salvages_snapshot = static_cast<std::uint8_t>(options.salvages_snapshot),
                .includes_node_state = static_cast<std::uint8_t>(options.type == StreamFrameType::kReadUncommitted ||
                                                                 options.includes_code_history)},
-      silence_timeout_ns_(options.silence_timeout_ns),
-      first_input_timeout_ns_(std::max(options.first_input_timeout_ns, silence_timeout_ns_)),
+      idle_timeout_ns_(options.idle_timeout_ns),
+      first_input_timeout_ns_(std::max(options.first_input_timeout_ns, idle_timeout_ns_)),
       stop_token_(options.stop_token),
       dial_time_ns_(clock.get_monotonic_ns()),
       input_time_ns_(dial_time_ns_),
@@ -109,12 +109,12 @@ std::optional<StreamFrame> StreamConnection::read_frame(Nanoseconds timeout_ns) 
     const bool is_request_sent = finish_request();
     if (is_request_sent && receive_bytes()) continue;
 
-    const Nanoseconds silence_ns = now_ns - input_time_ns_;
-    const Nanoseconds limit_ns = received_bytes_ == 0 ? first_input_timeout_ns_ : silence_timeout_ns_;
-    if (silence_ns >= limit_ns) {
-      throw_failure(DisconnectReason::kTimeout, fmt::format("no input for {} ms", silence_ns / kMillisecond));
+    const Nanoseconds idle_time_ns = now_ns - input_time_ns_;
+    const Nanoseconds limit_ns = received_bytes_ == 0 ? first_input_timeout_ns_ : idle_timeout_ns_;
+    if (idle_time_ns >= limit_ns) {
+      throw_failure(DisconnectReason::kTimeout, fmt::format("no input for {} ms", idle_time_ns / kMillisecond));
     }
-    const Nanoseconds wait_ns = std::min(timeout_ns - (now_ns - start_time_ns), limit_ns - silence_ns);
+    const Nanoseconds wait_ns = std::min(timeout_ns - (now_ns - start_time_ns), limit_ns - idle_time_ns);
     if (wait_ns <= 0) return std::nullopt;
     if (is_request_sent) {
       std::array<std::uint64_t, 1> tokens{};

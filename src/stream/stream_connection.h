@@ -48,8 +48,8 @@ struct StreamConnectionOptions {
   Index first_index = 1;
   Index last_index = kMaxIndex;
   std::size_t max_payload_bytes = kMaxEntryBytes;
-  Nanoseconds silence_timeout_ns = 0;
-  Nanoseconds first_input_timeout_ns = 0;  // Replaces a shorter silence_timeout_ns until the node has sent something.
+  Nanoseconds idle_timeout_ns = 0;
+  Nanoseconds first_input_timeout_ns = 0;  // Replaces a shorter idle_timeout_ns until the node has sent something.
   ConnectionOffers* offers = nullptr;      // If set, it outlives the connection.
   std::stop_token stop_token;              // After a stop request, wait_for_frame throws Error.
   bool salvages_snapshot = false;
@@ -64,7 +64,7 @@ class StreamConnection {
   StreamConnection(Network& network, Clock& clock, const StreamSource& source, const StreamConnectionOptions& options);
 
   // Returns the next frame, valid until the next call, or nullopt after `timeout_ns`. Throws StreamFailure
-  // for an error frame, a malformed frame, a lost connection or silence_timeout_ns without input.
+  // for an error frame, a malformed frame, a lost connection or idle_timeout_ns without input.
   std::optional<StreamFrame> read_frame(Nanoseconds timeout_ns);
   // The same without a timeout. It skips heartbeats, and also throws for a frame that is not of `type`.
   StreamFrame wait_for_frame(StreamFrameType type);
@@ -120,7 +120,7 @@ class StreamConnection {
   StreamSource source_;
   StreamRequest request_;
   std::size_t sent_bytes_ = 0;
-  Nanoseconds silence_timeout_ns_;
+  Nanoseconds idle_timeout_ns_;
   Nanoseconds first_input_timeout_ns_;
   Nanoseconds first_input_delay_ns_ = 0;
   std::stop_token stop_token_;

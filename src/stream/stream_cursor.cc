@@ -11,7 +11,8 @@ void StreamCursor::seek_after_entry(const EntryId& previous, const TermStart& te
 
 std::optional<EntryBatch> StreamCursor::accept_frame(const StreamConnection& connection, const StreamFrame& frame) {
   CHECK(!is_finished());
-  if (frame.get_type() != StreamFrameType::kEntries || frame.payload.empty() || connection.get_source().is_witness) {
+  if (frame.get_type() != StreamFrameType::kEntries || frame.payload.empty() ||
+      connection.get_source().is_commit_index_source) {
     connection.throw_failure(DisconnectReason::kCorrupt, "unexpected frame type");
   }
   const Index max_index = std::min(last_index_, frame.header.commit_index);

@@ -18,13 +18,13 @@ constexpr bool is_assumed_staleness(Nanoseconds staleness_ns) {
 struct StreamTiming {
   explicit StreamTiming(const Config& config)
       : heartbeat_interval_ns(config.election_timeout_ns / 4),
-        silence_timeout_ns(3 * config.election_timeout_ns),
-        max_silence_timeout_ns(32 * silence_timeout_ns),
-        max_staleness_ns(2 * silence_timeout_ns),
+        idle_timeout_ns(3 * config.election_timeout_ns),
+        max_idle_timeout_ns(32 * idle_timeout_ns),
+        max_staleness_ns(2 * idle_timeout_ns),
         probe_interval_ns(20 * config.election_timeout_ns) {}
 
   // Only a current node's log is known to be the cluster's. A node that has just started is neither of these.
-  [[nodiscard]] bool is_current(Nanoseconds staleness_ns) const { return staleness_ns < silence_timeout_ns; }
+  [[nodiscard]] bool is_current(Nanoseconds staleness_ns) const { return staleness_ns < idle_timeout_ns; }
   [[nodiscard]] bool is_stale(Nanoseconds staleness_ns) const { return staleness_ns > max_staleness_ns; }
 
   // After `pass_count` earlier passes over the sources have failed too.
@@ -34,9 +34,9 @@ struct StreamTiming {
   }
 
   Nanoseconds heartbeat_interval_ns;
-  Nanoseconds silence_timeout_ns;
-  Nanoseconds max_silence_timeout_ns;  // For a node that has timed out before.
-  // Above silence_timeout_ns, so that an observer replaces a silent source before its consumers leave it.
+  Nanoseconds idle_timeout_ns;
+  Nanoseconds max_idle_timeout_ns;  // For a node that has timed out before.
+  // Above idle_timeout_ns, so that an observer replaces a silent source before its consumers leave it.
   Nanoseconds max_staleness_ns;
   Nanoseconds probe_interval_ns;  // Between attempts to return to a preferred source.
 };

@@ -51,7 +51,7 @@ TEST_F(LearnerCertificateTest, ReportOfARemovalIsIgnoredAlsoWithoutALeader) {
         create_linux_network(make_node_network_options(cluster_.get_nodes().get_config(), 4));
     StreamConnection connection(*network, clock_,
                                 {.id = 1, .address = cluster_.get_node(1).address, .avoids_leader = false},
-                                {.type = StreamFrameType::kReportRemoval, .silence_timeout_ns = 10 * kSecond});
+                                {.type = StreamFrameType::kReportRemoval, .idle_timeout_ns = 10 * kSecond});
     EXPECT_TRUE(connection.read_frame(10 * kSecond));
   };
   wait_until("the loss of the majority", [&] { return get_wait_reason() == "no_majority"; });
@@ -76,7 +76,7 @@ TEST_F(LearnerCertificateTest, FetcherReadsNoLogOfALearner) {
   const auto read_frame = [&](ReplicaId id) {
     StreamConnection connection(*network, clock_,
                                 {.id = id, .address = cluster_.get_node(id).address, .avoids_leader = false},
-                                {.first_index = 1, .silence_timeout_ns = 10 * kSecond, .offers = &offers});
+                                {.first_index = 1, .idle_timeout_ns = 10 * kSecond, .offers = &offers});
     return connection.read_frame(10 * kSecond).has_value();
   };
   EXPECT_TRUE(read_frame(2));

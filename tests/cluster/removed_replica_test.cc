@@ -201,9 +201,9 @@ TEST(RemovedReplicaTest, ResponseToANodeHasAHeaderChecksum) {
   const std::unique_ptr<Network> network =
       create_linux_network(make_node_network_options(cluster.get_nodes().get_config(), 2));
   LinuxClock clock;
-  StreamConnection connection(
-      *network, clock, {.id = 1, .address = cluster.get_node(1).address, .avoids_leader = false},
-      {.type = StreamFrameType::kSubscribe, .first_index = 1, .silence_timeout_ns = kTimeoutNs});
+  StreamConnection connection(*network, clock,
+                              {.id = 1, .address = cluster.get_node(1).address, .avoids_leader = false},
+                              {.type = StreamFrameType::kSubscribe, .first_index = 1, .idle_timeout_ns = kTimeoutNs});
   const StreamHeader header = connection.wait_for_frame(StreamFrameType::kEntries).header;
   EXPECT_EQ(header.frame.reserved, header.compute_header_checksum());
 }
@@ -239,7 +239,7 @@ TEST(RemovedReplicaTest, ReportOfAnObserverOrSubscriberIsRefused) {
         {.cluster_id = config.cluster_id, .node_id = id, .tls = get_tls_files(config.tls.directory, name)});
     StreamConnection connection(*network, clock,
                                 {.id = 1, .address = cluster.get_node(1).address, .avoids_leader = false},
-                                {.type = StreamFrameType::kReportRemoval, .silence_timeout_ns = kTimeoutNs});
+                                {.type = StreamFrameType::kReportRemoval, .idle_timeout_ns = kTimeoutNs});
     try {
       connection.read_frame(kTimeoutNs);
       ADD_FAILURE() << "the report of " << name << " was accepted";

@@ -183,7 +183,7 @@ TEST(SealAuthorityTest, OnlyAVoterSealsAReplica) {
         create_linux_network({.cluster_id = cluster.get_nodes().get_config().cluster_id, .node_id = id});
     StreamConnection connection(*network, clock,
                                 {.id = 1, .address = cluster.get_node(1).address, .avoids_leader = false},
-                                {.type = StreamFrameType::kExchangeSeal, .silence_timeout_ns = kTimeoutNs});
+                                {.type = StreamFrameType::kExchangeSeal, .idle_timeout_ns = kTimeoutNs});
     if (id == 0) {
       EXPECT_THROW(connection.read_frame(kTimeoutNs), StreamFailure);
     } else {

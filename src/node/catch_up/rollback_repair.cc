@@ -77,7 +77,7 @@ class RollbackRepair {
                                   {.type = StreamFrameType::kDownloadSnapshot,
                                    .last_index = last_index,
                                    .max_payload_bytes = std::max(replica_.config.transfer_size_bytes, kMaxEntryBytes),
-                                   .silence_timeout_ns = timing_.max_staleness_ns,
+                                   .idle_timeout_ns = timing_.max_staleness_ns,
                                    .includes_code_history = true});
       SnapshotDownload download(connection, 1);
       if (is_acceptable(connection, download)) return store_download(connection, download);

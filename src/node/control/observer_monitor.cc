@@ -62,7 +62,7 @@ NodeLimits ObserverMonitor::fetch_limits(const NodeConfig& observer) const {
   try {
     StreamConnection connection(
         replica_.network, replica_.clock, {.id = observer.id, .address = observer.address},
-        {.type = StreamFrameType::kReadUncommitted, .silence_timeout_ns = replica_.config.recovery_timeout_ns});
+        {.type = StreamFrameType::kReadUncommitted, .idle_timeout_ns = replica_.config.recovery_timeout_ns});
     const Bytes payload = connection.wait_for_frame(StreamFrameType::kLogEnd).payload;
     return load_extended_struct<NodeLimits>(payload.subspan(std::min(payload.size(), kNodeLimitsOffset)));
   } catch (const Error&) {

@@ -56,7 +56,7 @@ void RemovalMonitor::start_due_requests(const StreamRound& round) {
     exchange.connection = std::make_unique<StreamConnection>(
         replica_.network, replica_.clock, StreamSource{.id = id, .address = address, .avoids_leader = false},
         StreamConnectionOptions{.type = is_removed ? StreamFrameType::kReportRemoval : StreamFrameType::kQueryRemoval,
-                                .silence_timeout_ns = config.recovery_timeout_ns / kRequestTimeoutDivisor});
+                                .idle_timeout_ns = config.recovery_timeout_ns / kRequestTimeoutDivisor});
   }
 }
 

@@ -41,7 +41,7 @@ void SealMonitor::poll_requests(const StreamRound& round) {
           StreamSource{.id = exchange.node.id, .address = exchange.node.address, .avoids_leader = false},
           StreamConnectionOptions{.type = StreamFrameType::kExchangeSeal,
                                   .first_index = generation,
-                                  .silence_timeout_ns = replica_.config.recovery_timeout_ns / kRequestTimeoutDivisor});
+                                  .idle_timeout_ns = replica_.config.recovery_timeout_ns / kRequestTimeoutDivisor});
     }
     if (exchange.connection) read_response(round, exchange);
   }

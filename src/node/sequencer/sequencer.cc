@@ -83,10 +83,10 @@ Sequencer::Sequencer(const SequencerParts& parts, std::uint64_t random_seed, Are
       replies_(parts.clients, raft_, parts.state, config_, arena),
       admission_(parts.replica, parts.published.faults, parts.clients, raft_, log_, parts.state, replies_, arena),
       auditor_(parts.replica, raft_, log_, parts.state, replies_),
-      clock_keeper_(parts.replica, parts.marker) {}
+      anchor_store_(parts.replica, parts.marker) {}
 
 void Sequencer::recover() {
-  raft_.restore_clock_anchors(clock_keeper_.recover_anchors());
+  raft_.restore_clock_anchors(anchor_store_.recover_anchors());
   const RecoveredState recovered = parts_.replica.storage.recover(*this);
   details_.local_settings = parts_.state.get_local_settings();
   hard_state_ = recovered.hard_state;

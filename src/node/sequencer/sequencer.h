@@ -11,7 +11,7 @@
 #include "node/peer/peer_router.h"
 #include "node/replica.h"
 #include "node/sequencer/admission.h"
-#include "node/sequencer/clock_keeper.h"
+#include "node/sequencer/clock_anchor_store.h"
 #include "node/sequencer/freshness_publisher.h"
 #include "node/sequencer/poll_schedule.h"
 #include "node/snapshot/serving_source.h"
@@ -70,7 +70,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   [[nodiscard]] Placement get_configured_placement(ReplicaId id) const override { return config_.get_placement(id); }
   [[nodiscard]] Nanoseconds get_wall_ns() const override { return parts_.replica.clock.get_wall_ns(); }
   [[nodiscard]] Nanoseconds get_monotonic_ns() const override { return parts_.replica.clock.get_monotonic_ns(); }
-  void save_clock_anchors(const ClockAnchors& anchors) override { clock_keeper_.save_anchors(anchors); }
+  void save_clock_anchors(const ClockAnchors& anchors) override { anchor_store_.save_anchors(anchors); }
   [[nodiscard]] Nanoseconds get_applied_timestamp_ns() const override { return parts_.state.get_timestamp_ns(); }
   void set_overflow_commit_limit(Index index) override { overflow_commit_limit_ = index; }
   [[nodiscard]] bool can_undo_load() const override { return !parts_.is_embedded && parts_.state.has_tables(); }
@@ -106,7 +106,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   ReplyRouter replies_;
   Admission admission_;
   ResultAuditor auditor_;
-  ClockKeeper clock_keeper_;
+  ClockAnchorStore anchor_store_;
   HighRateDetector rate_detector_;
   FreshnessPublisher freshness_{config_, raft_, log_, parts_.published};
   StallRecorder stalls_{{parts_.replica, raft_, parts_.peers, replies_.get_commit_meter(), parts_.clients.repeat_count,

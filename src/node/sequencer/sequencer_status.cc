@@ -80,7 +80,7 @@ void Sequencer::publish_status(Nanoseconds now_ns) {
     auditor_.fill_details(details_);
     publish_operator_records();
   }
-  clock_keeper_.fill_details(raft_, details_);
+  anchor_store_.fill_details(raft_, details_);
   parts_.snapshotter.fill_status(status_, now_ns);
   const StorageStatistics& storage = parts_.replica.storage.get_statistics();
   status_.first_retained_index = std::min(storage.first_retained_index.load(), parts_.ring.get_first_index());

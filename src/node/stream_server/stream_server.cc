@@ -147,7 +147,7 @@ class ConsumerTask : public Task {
     round.commit_index = published.commit_index.load(std::memory_order_acquire);
     round.term = published.term.load(std::memory_order_acquire);
     // A node that just started is not current, but its consumers do not leave it at once.
-    if (!initial_time_ns_) initial_time_ns_ = round.now_ns - StreamTiming(replica_.config).silence_timeout_ns;
+    if (!initial_time_ns_) initial_time_ns_ = round.now_ns - StreamTiming(replica_.config).idle_timeout_ns;
     round.staleness_ns =
         std::max<Nanoseconds>(round.now_ns - (known_time_ns != 0 ? known_time_ns : *initial_time_ns_), 0);
     if (known_time_ns == 0) round.staleness_ns |= kAssumedStalenessBits;

@@ -78,7 +78,7 @@ class RemovedReplicaScenario : public Scenario {
     SimulatedEndpoint endpoint(get_network(), {.host_id = sender_id, .replica_id = sender_id});
     StreamConnection connection(endpoint, get_node(sender_id).get_clock(),
                                 {.id = recipient_id, .address = get_address(recipient_id), .avoids_leader = false},
-                                {.type = StreamFrameType::kReportRemoval, .silence_timeout_ns = kSecond});
+                                {.type = StreamFrameType::kReportRemoval, .idle_timeout_ns = kSecond});
     EXPECT_TRUE(connection.read_frame(kSecond));
     advance_time(kSecond);
   }

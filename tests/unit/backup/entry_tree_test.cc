@@ -35,15 +35,15 @@ TEST(EntryTreeTest, EntryAfterHoleIsAddedOnlyOnceTheHoleIsFilled) {
 TEST(EntryTreeTest, CommandIsKeptUntilTheOtherHistoryIsCommitted) {
   const ByteVector command = encode_successor({}, 1, EntryType::kCommand, 0);
   const ByteVector no_op = encode_successor({}, 2, EntryType::kNoOp, 0);
-  const ByteVector witness = encode_successor(no_op, 2, EntryType::kNoOp, 1);
+  const ByteVector successor = encode_successor(no_op, 2, EntryType::kNoOp, 1);
   EntryTree tree({});
   tree.add_entries(command);
   tree.add_entries(no_op);
   EXPECT_EQ(tree.select_tail(), command);
   tree.add_entries(encode_successor(command, 1, EntryType::kCommand, 0));
-  tree.add_entries(witness);
+  tree.add_entries(successor);
   EXPECT_EQ(tree.take_committed_entries(), no_op);
-  EXPECT_EQ(tree.select_tail(), witness);
+  EXPECT_EQ(tree.select_tail(), successor);
 }
 
 }  // namespace

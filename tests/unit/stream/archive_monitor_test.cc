@@ -12,7 +12,7 @@ class ArchiveMonitorTest : public ::testing::Test, public StreamCluster {
                                 {.type = StreamFrameType::kReportArchive,
                                  .first_index = next_index,
                                  .last_index = gap_index,
-                                 .silence_timeout_ns = kSecond});
+                                 .idle_timeout_ns = kSecond});
     ASSERT_TRUE(connection.read_frame(kSecond).has_value());
     scheduler.sleep_for(kSecond);
   }

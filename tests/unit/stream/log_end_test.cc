@@ -31,7 +31,7 @@ class LogEndTest : public ::testing::Test, public StreamCluster {
     std::vector<LogEnd> log_ends;
     for (const auto& [id, node] : nodes) {
       StreamConnection connection(client, clock, get_sources({id}).front(),
-                                  {.type = StreamFrameType::kReadUncommitted, .silence_timeout_ns = kSecond});
+                                  {.type = StreamFrameType::kReadUncommitted, .idle_timeout_ns = kSecond});
       log_ends.push_back(read_log_end(connection));
     }
     const Bytes entries = select_uncommitted_entries(log_ends, ids.back());

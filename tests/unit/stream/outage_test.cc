@@ -8,7 +8,7 @@
 namespace flatlog {
 namespace {
 
-using enum OutageVerdict::Action;
+using enum OutageDecision::Action;
 
 // Node 1, which follows a leader, has recycled the entries below 500. Each test describes node 2.
 struct OutageTest : ::testing::Test {
@@ -23,7 +23,7 @@ struct OutageTest : ::testing::Test {
     states[id].answers = {.attempt_time_ns = time_ns, .failure = Disconnect{id, reason}};
   }
 
-  OutageVerdict classify_at(Nanoseconds now_ns, ReaderRole role = ReaderRole::kSubscriber) const {
+  OutageDecision classify_at(Nanoseconds now_ns, ReaderRole role = ReaderRole::kSubscriber) const {
     return classify_outage(states, outage, {role, 10 * kSecond, 5 * kSecond}, 2, kRestoredIndex, now_ns);
   }
 

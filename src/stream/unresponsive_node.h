@@ -10,17 +10,17 @@ namespace flatlog {
 
 // A node whose last attempt timed out. Its connection stays open in the background, so that a slow or distant node can
 // still answer, and a dead one delays no later pass.
-class SilentNode {
+class UnresponsiveNode {
  public:
   enum class PollResult : std::uint8_t {
-    kSilent,
+    kNoInput,
     kHasInput,  // take_connection returns it.
     kRefused,   // A dial failed promptly. That is an answer, so the node is no longer silent.
   };
 
-  explicit SilentNode(Nanoseconds first_timeout_ns) : first_timeout_ns_(first_timeout_ns) {}
+  explicit UnresponsiveNode(Nanoseconds first_timeout_ns) : first_timeout_ns_(first_timeout_ns) {}
 
-  SilentNode(Nanoseconds first_timeout_ns, Nanoseconds last_failure_time_ns)
+  UnresponsiveNode(Nanoseconds first_timeout_ns, Nanoseconds last_failure_time_ns)
       : first_timeout_ns_(first_timeout_ns), last_failure_time_ns_(last_failure_time_ns) {}
 
   // `connection` is the one that has timed out, or else a new attempt.

@@ -7,10 +7,10 @@ namespace flatlog::events {
 
 // Gives a server's Transport the cluster's revocations, and stores them, because a restart applies the log from an
 // earlier state, or cannot reach the cluster.
-class RevocationKeeper {
+class RevocationStore {
  public:
   // `transport` outlives it. Throws Error if the file in `directory` is damaged.
-  RevocationKeeper(const std::filesystem::path& directory, service::Transport& transport);
+  RevocationStore(const std::filesystem::path& directory, service::Transport& transport);
 
   // Ignores an older list. Without a stored one, it ignores every list that is not current.
   void update_revocations(const OperatorRecords& records, bool is_current);

@@ -1,4 +1,4 @@
-#include "event_server/revocation_keeper.h"
+#include "event_server/revocation_store.h"
 
 #include "base/bytes.h"
 #include "base/checksum.h"
@@ -15,7 +15,7 @@ struct FileHeader {
 
 }  // namespace
 
-RevocationKeeper::RevocationKeeper(const std::filesystem::path& directory, service::Transport& transport)
+RevocationStore::RevocationStore(const std::filesystem::path& directory, service::Transport& transport)
     : path_(directory / "revocations"), transport_(transport) {
   if (!std::filesystem::exists(path_)) return;
   std::vector<std::byte> file(std::max<std::size_t>(std::filesystem::file_size(path_), sizeof(FileHeader)));
@@ -31,7 +31,7 @@ RevocationKeeper::RevocationKeeper(const std::filesystem::path& directory, servi
   index_ = header.index;
 }
 
-void RevocationKeeper::update_revocations(const OperatorRecords& records, bool is_current) {
+void RevocationStore::update_revocations(const OperatorRecords& records, bool is_current) {
   const Index index = records.get_revocation_index();
   if (index_ ? index <= *index_ : !is_current) return;
   const std::span revocations = records.get_revocations();

@@ -1,4 +1,4 @@
-#include "node/sequencer/clock_keeper.h"
+#include "node/sequencer/clock_anchor_store.h"
 
 #include <cstdlib>
 
@@ -12,7 +12,7 @@ constexpr int kLogDelayFactor = 3;
 
 }  // namespace
 
-ClockAnchors ClockKeeper::recover_anchors() {
+ClockAnchors ClockAnchorStore::recover_anchors() {
   namespace_offset_ns_ = replica_.clock.read_namespace_offset_ns();
   const std::uint64_t legacy_store_count = legacy_record_.load_store_count();
   const NamespaceState legacy_namespace = legacy_namespace_record_.load_state().value_or(NamespaceState{});
@@ -36,14 +36,14 @@ ClockAnchors ClockKeeper::recover_anchors() {
   return state.anchors;
 }
 
-void ClockKeeper::save_anchors(const ClockAnchors& anchors) {
+void ClockAnchorStore::save_anchors(const ClockAnchors& anchors) {
   const NamespaceState time_namespace{namespace_offset_ns_, legacy_record_.load_store_count() + 1};
   record_.store_state({anchors, time_namespace});
   legacy_namespace_record_.store_state(time_namespace);
   legacy_record_.store_state(make_legacy_anchor(anchors.latest));
 }
 
-void ClockKeeper::fill_details(const Raft& raft, StatusDetails& details) {
+void ClockAnchorStore::fill_details(const Raft& raft, StatusDetails& details) {
   if (!raft.get_log_clock().get_anchor().is_known()) {
     details.log_time_ns = details.wall_clock_offset_ns = details.log_time_slowdown_ns = 0;
     return;

@@ -10,9 +10,9 @@ namespace flatlog {
 
 // Keeps log time across process restarts, and reports when the wall clocks disagree with it. The anchors are in the
 // marker page, which ends with the boot, as the monotonic clock does.
-class ClockKeeper {
+class ClockAnchorStore {
  public:
-  ClockKeeper(const ReplicaView& replica, MarkerPage& page)
+  ClockAnchorStore(const ReplicaView& replica, MarkerPage& page)
       : replica_(replica), record_(page), legacy_record_(page), legacy_namespace_record_(page) {}
 
   ClockAnchors recover_anchors();
