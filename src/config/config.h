@@ -98,6 +98,7 @@ struct Config {
   // At 8 us, fewer stalls of the sequencer's thread stop the leader. It is off because it adds about 20 us to
   // the median; turn it on where single threads are often stopped for milliseconds. See journal/commit-latency.md.
   Nanoseconds sequencer_pause_ns = 0;
+  std::uint64_t high_rate_entries_per_s = 1'000'000;
   DiskBackend disk_backend = DiskBackend::kAuto;
   Nanoseconds emulated_write_latency_ns = 0;    // Added to each durable write; needs allow_volatile_storage.
   Nanoseconds emulated_site_round_trip_ns = 0;  // Added between replicas of different sites; needs fault_injection.

@@ -103,11 +103,16 @@ struct Replica::Parts final : StatusSource {
     agents.client_agents = clients.get_client_agents();
     agents.datagram_workers = clients.get_datagram_workers();
     create_peer_agents(environment);
+    if (environment.has_executor) {
+      executor = std::make_unique<Executor>(serving_state, ring, environment.published.commit_index, environment.arena);
+      agents.executor = executor.get();
+    }
     sequencer = std::make_unique<Sequencer>(
         SequencerParts{view, environment.published, ring, serving_state, clients.get_queues(), peer_router,
-                       fetch_channel, snapshotter, serving_source.get(), result_counter, environment.process, status,
-                       details, environment.devices.marker, compute_build_id(config, type, environment.executable_id),
-                       environment.is_embedded, environment.is_alone_on_host, environment.is_spinning},
+                       fetch_channel, snapshotter, serving_source.get(), executor.get(), result_counter,
+                       environment.process, status, details, environment.devices.marker,
+                       compute_build_id(config, type, environment.executable_id), environment.is_embedded,
+                       environment.is_alone_on_host, environment.is_spinning},
         random(), environment.arena);
     for (const auto& agent : peer_agents) sequencer->get_stall_recorder().add_peer_agent(agent->get_pauses());
     agents.sequencer = sequencer.get();
@@ -209,6 +214,7 @@ struct Replica::Parts final : StatusSource {
   ObserverMonitor observer_monitor{view};
   ClientService clients;
   std::vector<std::unique_ptr<PeerAgent>> peer_agents;
+  std::unique_ptr<Executor> executor;
   std::unique_ptr<Sequencer> sequencer;
   ReplicaAgents agents;
 };

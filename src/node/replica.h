@@ -43,6 +43,7 @@ struct ReplicaEnvironment {
   std::uint64_t random_seed = 0;
   std::size_t client_agent_count = 1;
   std::size_t peer_agent_count = 1;
+  bool has_executor = false;  // Not for an embedded state machine: the sequencer may wait for 32 commands.
   bool is_alone_on_host = false;
   bool is_spinning = false;         // The threads that poll the peer agents never sleep.
   std::uint64_t executable_id = 0;  // Differs if the code of the state machine may differ.
@@ -78,6 +79,7 @@ struct NamedTask {
 struct ReplicaAgents {
   Agent* sequencer = nullptr;
   Agent* log_writer = nullptr;
+  Agent* executor = nullptr;  // Null unless ReplicaEnvironment::has_executor.
   std::vector<Agent*> client_agents;
   std::vector<Agent*> datagram_workers;  // As many as client_agents, or none.
   std::vector<Agent*> peer_agents;

@@ -40,7 +40,7 @@ class EntryRing {
   // Loads the header and the start of the payload of `entry_count` entries into the cache. They need not exist.
   void preload_entries(Index first_index, std::size_t entry_count) const;
 
-  // ---- Owner ----
+  // ---- Owner. While a committed entry is not released, any thread may read it with the methods for one entry. ----
 
   [[nodiscard]] const EntryId& get_last_id() const { return last_id_; }
   [[nodiscard]] Index get_last_index() const { return last_id_.index; }
@@ -70,7 +70,9 @@ class EntryRing {
 
   // As preload_entries for the entry at `index`, if there is one, without waiting for it.
   void prefetch_entry(Index index) const {
-    if (index > last_id_.index) return;
+    if (index <= last_id_.index) prefetch_existing_entry(index);
+  }
+  void prefetch_existing_entry(Index index) const {
     const std::byte* start = &buffer_[get_offset(get_position(index))];
     prefetch_for_read(start);
     prefetch_for_read(start + sizeof(EntryHeader));

@@ -10,6 +10,8 @@ constexpr std::size_t kSufficientWorkerCount = 4;
 constexpr std::size_t kPipelinedWorkerCount = 3;
 // With many connections, two peer threads carry more than this many workers.
 constexpr std::size_t kMaxWorkerCountOfTwoPeerThreads = 8;
+// With fewer leader_cpus, or with many connections, the workers saturate before the sequencer.
+constexpr std::size_t kMinCpuCountOfExecutor = 8;
 
 // Sleeping threads may outnumber spinning ones, but from five CPUs they too leave some to the kernel.
 std::size_t count_io_threads(const CpuMap& cpu_map) {
@@ -19,21 +21,25 @@ std::size_t count_io_threads(const CpuMap& cpu_map) {
 
 }  // namespace
 
-ThreadLayout plan_thread_layout(const Config& config, const CpuMap& cpu_map) {
+ThreadLayout plan_thread_layout(const Config& config, const CpuMap& cpu_map, bool is_embedded) {
   if (!cpu_map.is_dedicated && cpu_map.compact_cpu_count < 2) return {};
-  const std::size_t thread_count = count_io_threads(cpu_map);
-  const auto count_threads_above = [&](std::size_t count) { return thread_count - std::min(thread_count, count); };
   const bool is_pipelined = config.max_connections <= kManyConnectionCount;
+  const bool has_executor_thread =
+      cpu_map.is_dedicated && is_pipelined && !is_embedded && count_io_threads(cpu_map) >= kMinCpuCountOfExecutor;
+  const std::size_t thread_count = count_io_threads(cpu_map) - (has_executor_thread ? 1 : 0);
+  const auto count_threads_above = [&](std::size_t count) { return thread_count - std::min(thread_count, count); };
   const std::size_t share_count = std::min<std::size_t>(thread_count * 2 / 5, 2);
+  const std::size_t pipelined_count = has_executor_thread ? kSufficientWorkerCount : kPipelinedWorkerCount;
   const std::size_t surplus_count =
-      count_threads_above(is_pipelined ? kPipelinedWorkerCount : kMaxWorkerCountOfTwoPeerThreads);
+      count_threads_above(is_pipelined ? pipelined_count : kMaxWorkerCountOfTwoPeerThreads);
   const std::size_t peer_thread_count = std::min(std::max(share_count, surplus_count), config.count_replicas() - 1);
   const std::size_t worker_thread_count = thread_count - peer_thread_count;
   return {.worker_thread_count = worker_thread_count,
           .has_worker_on_sequencer_thread = worker_thread_count == 0,
           .has_worker_on_writer_thread =
               worker_thread_count < (is_pipelined ? kPipelinedWorkerCount : kSufficientWorkerCount),
-          .peer_thread_count = peer_thread_count};
+          .peer_thread_count = peer_thread_count,
+          .has_executor_thread = has_executor_thread};
 }
 
 }  // namespace flatlog

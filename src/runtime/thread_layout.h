@@ -17,6 +17,7 @@ struct ThreadLayout {
   bool has_worker_on_sequencer_thread = true;
   bool has_worker_on_writer_thread = false;
   std::size_t peer_thread_count = 0;  // If 0, the sequencer's thread runs the only peer agent.
+  bool has_executor_thread = false;
 
   [[nodiscard]] std::size_t get_worker_count() const {
     return worker_thread_count + (has_worker_on_sequencer_thread ? 1 : 0) + (has_worker_on_writer_thread ? 1 : 0);
@@ -24,6 +25,6 @@ struct ThreadLayout {
   [[nodiscard]] std::size_t get_peer_agent_count() const { return std::max<std::size_t>(peer_thread_count, 1); }
 };
 
-ThreadLayout plan_thread_layout(const Config& config, const CpuMap& cpu_map);
+ThreadLayout plan_thread_layout(const Config& config, const CpuMap& cpu_map, bool is_embedded);
 
 }  // namespace flatlog

@@ -12,14 +12,19 @@ namespace {
 
 // The cache misses of this many images overlap.
 constexpr std::size_t kCollectedGroupSize = 32;
+constexpr std::size_t kMinQueueBytes = 8 * kMebibyte;
 constexpr std::uint64_t kOpeningTagStep = std::uint64_t{1} << 40;  // An ImageHeader has 40 bits for an index.
+
+std::size_t compute_table_bytes(const TableSet& set) {
+  std::size_t table_bytes = 0;
+  for (const TableStorage* table : set.get_tables()) table_bytes += table->capacity * table->row_size_bytes;
+  return table_bytes;
+}
 
 BeforeImageLimits select_limits(std::span<TableSet* const> table_sets, const BeforeImageLimits& limits) {
   if (limits.queue_bytes != 0) return limits;
   std::size_t table_bytes = 0;
-  for (const TableSet* set : table_sets) {
-    for (const TableStorage* table : set->get_tables()) table_bytes += table->capacity * table->row_size_bytes;
-  }
+  for (const TableSet* set : table_sets) table_bytes += compute_table_bytes(*set);
   return BeforeImageLimits::compute_limits(table_bytes);
 }
 
@@ -34,16 +39,21 @@ void order_row_accesses([[maybe_unused]] std::memory_order order) {
 
 // The queue covers a stall of the collecting thread. The heap limit covers 10 million expiries in any table.
 BeforeImageLimits BeforeImageLimits::compute_limits(std::size_t table_bytes) {
-  return {.queue_bytes = std::bit_floor(std::clamp(table_bytes / 8, 8 * kMebibyte, 128 * kMebibyte)),
+  return {.queue_bytes = std::bit_floor(std::clamp(table_bytes / 8, kMinQueueBytes, 128 * kMebibyte)),
           .heap_bytes = std::max(table_bytes / 16, std::clamp(table_bytes, 16 * kMebibyte, 1536 * kMebibyte))};
 }
 
 BeforeImageLog::BeforeImageLog(std::span<TableSet* const> table_sets, Arena& arena, const BeforeImageLimits& limits)
-    : limits_(select_limits(table_sets, limits)), queue_(arena, limits_.queue_bytes), pool_(limits_.heap_bytes) {
+    : limits_(select_limits(table_sets, limits)), pool_(limits_.heap_bytes) {
   std::size_t value_bytes = 0;
   for (const TableSet* set : table_sets) {
     for (const Bytes value : set->get_values()) value_bytes += values_.emplace_back(value).size();
-    for (TableStorage* table : set->get_tables()) recorders_.emplace_back(*this, *table, recorders_.size(), arena);
+    if (set->get_tables().empty()) continue;
+    const std::size_t queue_bytes = std::min(limits_.queue_bytes, std::max(compute_table_bytes(*set), kMinQueueBytes));
+    ImageQueue& queue =
+        queues_.emplace_back(arena, queue_bytes, recorders_.size(), recorders_.size() + set->get_tables().size());
+    for (TableStorage* table : set->get_tables())
+      recorders_.emplace_back(*this, *table, queue, recorders_.size(), arena);
   }
   CHECK_LE(recorders_.size(), std::numeric_limits<std::uint16_t>::max());
   for (Slot& slot : slots_) slot.values = arena.allocate_array<std::byte>(value_bytes);
@@ -51,8 +61,10 @@ BeforeImageLog::BeforeImageLog(std::span<TableSet* const> table_sets, Arena& are
 
 BeforeImageLog::~BeforeImageLog() { abort_views(); }
 
-BeforeImageLog::Recorder::Recorder(BeforeImageLog& log, TableStorage& storage, std::size_t number, Arena& arena)
+BeforeImageLog::Recorder::Recorder(BeforeImageLog& log, TableStorage& storage, ImageQueue& image_queue,
+                                   std::size_t number, Arena& arena)
     : table(storage),
+      queue(image_queue),
       released_masks(arena.allocate_array<std::atomic<SlotMask>>(SnapshotView::count_blocks(storage.capacity))),
       log_(log),
       number_(number) {}
@@ -76,15 +88,15 @@ void BeforeImageLog::Recorder::start_recording() {
         recording_mask & ~released_masks[index / kTableBlockRowCount].load(std::memory_order_acquire));
     const std::uint64_t key = opening_tag_ | index;
     if (mask == 0 || std::exchange(recent_rows_[index % recent_rows_.size()], key) == key) continue;
-    log_.push_record(ImageHeader::create_header(number_, index, mask),
+    log_.push_record(queue, ImageHeader::create_header(number_, index, mask),
                      {table.rows + index * table.row_size_bytes, table.row_size_bytes});
   }
 }
 
 // A reader that sees the changed row must also see its image, or the abort.
-void BeforeImageLog::push_record(ImageHeader header, Bytes image) {
-  if (queue_.push_record(header, image)) [[likely]] {
-    queue_.publish_records();
+void BeforeImageLog::push_record(ImageQueue& queue, ImageHeader header, Bytes image) {
+  if (queue.records.push_record(header, image)) [[likely]] {
+    queue.records.publish_records();
   } else {
     recording_mask_ &= static_cast<SlotMask>(~header.get_mask());
   }
@@ -110,7 +122,7 @@ void BeforeImageLog::open_view(ViewPurpose purpose) {
   }
   for (Recorder& recorder : recorders_) recorder.start_recording();
   recording_mask_ |= get_slot_mask(slot);
-  push_record(ImageHeader::create_header(0, 0, get_slot_mask(slot)), {});
+  for (ImageQueue& queue : queues_) push_record(queue, ImageHeader::create_header(0, 0, get_slot_mask(slot)), {});
   slots_[slot].state = SlotState::kPending;
 }
 
@@ -132,52 +144,62 @@ bool BeforeImageLog::is_being_read(ViewPurpose purpose) const {
 
 void BeforeImageLog::collect_images() {
   const std::scoped_lock lock(mutex_);
-  drain_queue();
+  drain_queues();
+}
+
+void BeforeImageLog::drain_queues() {
+  for (ImageQueue& queue : queues_) drain_queue(queue);
+  stored_bytes_.store(pool_.get_used_bytes(), std::memory_order_relaxed);
 }
 
 // The records that were queued before the call take at most queue_bytes, so a busy producer cannot prolong it further.
-void BeforeImageLog::drain_queue() {
+void BeforeImageLog::drain_queue(ImageQueue& queue) {
   std::array<Bytes, kCollectedGroupSize> records;
   for (std::size_t drained_bytes = 0; drained_bytes < 2 * limits_.queue_bytes;) {
     std::size_t count = 0;
-    for (; count < records.size() && !(records[count] = queue_.peek_record()).empty(); ++count) {
-      queue_.pop_record();
+    for (; count < records.size() && !(records[count] = queue.records.peek_record()).empty(); ++count) {
+      queue.records.pop_record();
       drained_bytes += records[count].size();
       const auto header = load_struct<ImageHeader>(records[count]);
       const std::vector<ImageStore>& stores = slots_[std::countr_zero(header.get_mask())].stores;
       if (records[count].size() == sizeof(header) || stores.empty()) continue;
       stores[header.get_table_number()].prefetch_row(header.get_index());
     }
-    for (const Bytes record : std::span(records).first(count)) store_record(record);
-    queue_.release_records();
+    for (const Bytes record : std::span(records).first(count)) store_record(queue, record);
+    queue.records.release_records();
     if (count < records.size()) break;
   }
-  stored_bytes_.store(pool_.get_used_bytes(), std::memory_order_relaxed);
 }
 
-void BeforeImageLog::store_record(Bytes record) {
+void BeforeImageLog::store_record(ImageQueue& queue, Bytes record) {
   const auto header = load_struct<ImageHeader>(record);
   const Bytes image = record.subspan(sizeof(header));
   for (unsigned mask = header.get_mask(); mask != 0; mask &= mask - 1) {
     const std::size_t slot_number = std::countr_zero(mask);
     Slot& slot = slots_[slot_number];
     if (image.empty()) {
-      clear_stores(slot);
+      clear_stores(queue, slot_number);
       while (slot.stores.size() < recorders_.size())
         slot.stores.emplace_back(recorders_[slot.stores.size()].table, pool_);
-      slot.is_collecting = true;
-    } else if (slot.is_collecting && !slot.stores[header.get_table_number()].add_image(header.get_index(), image)) {
+      queue.collecting_mask |= get_slot_mask(slot_number);
+    } else if ((queue.collecting_mask & get_slot_mask(slot_number)) != 0 &&
+               !slot.stores[header.get_table_number()].add_image(header.get_index(), image)) {
       recording_mask_ &= static_cast<SlotMask>(~get_slot_mask(slot_number));
-      clear_stores(slot);
+      clear_all_stores(slot_number);
     }
   }
 }
 
-void BeforeImageLog::clear_stores(Slot& slot) {
-  if (!std::exchange(slot.is_collecting, false)) return;
-  for (std::size_t number = 0; number < slot.stores.size(); ++number) {
-    slot.stores[number].clear_blocks(0, recorders_[number].released_masks.size());
+void BeforeImageLog::clear_stores(ImageQueue& queue, std::size_t slot) {
+  if ((queue.collecting_mask & get_slot_mask(slot)) == 0) return;
+  queue.collecting_mask &= static_cast<SlotMask>(~get_slot_mask(slot));
+  for (std::size_t number = queue.begin_table_number; number < queue.end_table_number; ++number) {
+    slots_[slot].stores[number].clear_blocks(0, recorders_[number].released_masks.size());
   }
+}
+
+void BeforeImageLog::clear_all_stores(std::size_t slot) {
+  for (ImageQueue& queue : queues_) clear_stores(queue, slot);
   stored_bytes_.store(pool_.get_used_bytes(), std::memory_order_relaxed);
 }
 
@@ -190,8 +212,8 @@ BeforeImageLog::View::~View() {
     for (std::atomic<SlotMask>& mask : recorder.released_masks) mask &= other_slots;
   }
   const std::scoped_lock lock(log_.mutex_);
-  log_.drain_queue();
-  log_.clear_stores(log_.slots_[slot_]);
+  log_.drain_queues();
+  log_.clear_all_stores(slot_);
   log_.slots_[slot_].state = SlotState::kFree;
 }
 
@@ -218,9 +240,9 @@ std::size_t BeforeImageLog::View::find_table(const TableStorage& table) const {
 }
 
 ImageStore& BeforeImageLog::View::collect_table(std::size_t table_number) {
-  log_.drain_queue();
+  log_.drain_queues();
   if (!is_intact()) throw ViewAborted();
-  CHECK(log_.slots_[slot_].is_collecting);
+  CHECK((log_.recorders_[table_number].queue.collecting_mask & get_slot_mask(slot_)) != 0);
   return log_.slots_[slot_].stores[table_number];
 }
 

@@ -18,7 +18,7 @@
 namespace flatlog {
 
 struct BeforeImageLimits {
-  std::size_t queue_bytes = 0;  // Of the arena.
+  std::size_t queue_bytes = 0;  // Of the arena, for the largest TableSet.
   std::size_t heap_bytes = 0;   // Allocated on demand.
 
   // Returns the limits for tables of `table_bytes` in all.
@@ -33,14 +33,15 @@ enum class ViewPurpose : std::uint8_t { kSnapshot, kChecksum };
 
 // While a view is open, the thread that applies entries queues each row before it changes it. Other threads move the
 // first image of each row to the heap, and a reader overwrites its copy of the live rows with those images. The
-// applying thread never waits: if the queue or the heap is full, the views are aborted.
+// applying thread never waits: if a queue or the heap is full, the views are aborted. Each TableSet has a queue of its
+// own, so different threads may change different sets.
 class BeforeImageLog {
  public:
   // The tables outlive the log. `limits` is for tests.
   BeforeImageLog(std::span<TableSet* const> table_sets, Arena& arena, const BeforeImageLimits& limits = {});
   ~BeforeImageLog();
 
-  // ---- The applying thread, between two entries ----
+  // ---- An applying thread, between two entries, while no other changes a table ----
 
   // Opens a view of the present state. It replaces the pending view of `purpose`.
   void open_view(ViewPurpose purpose);
@@ -54,7 +55,7 @@ class BeforeImageLog {
   class View;
   std::unique_ptr<View> take_view(ViewPurpose purpose, std::function<void()> before_read = {});
   [[nodiscard]] bool is_being_read(ViewPurpose purpose) const;
-  // Empties the queue. Call every few milliseconds while is_recording.
+  // Empties the queues. Call every few milliseconds while is_recording.
   void collect_images();
   [[nodiscard]] bool is_recording() const { return recording_mask_.load(std::memory_order_relaxed) != 0; }
   // Whether so many images are stored that the readers should not pause.
@@ -70,10 +71,19 @@ class BeforeImageLog {
 
   struct Slot {
     std::atomic<SlotState> state = SlotState::kFree;
-    MutableBytes values;  // The copies of values_, one after the other.
-    // These two are guarded by mutex_.
-    bool is_collecting = false;
-    std::vector<ImageStore> stores;  // By table. Created at the slot's first use.
+    MutableBytes values;             // The copies of values_, one after the other.
+    std::vector<ImageStore> stores;  // By table. Created at the slot's first use, and guarded by mutex_.
+  };
+
+  // For the tables of one TableSet.
+  struct ImageQueue {
+    ImageQueue(Arena& arena, std::size_t size_bytes, std::size_t begin_number, std::size_t end_number)
+        : records(arena, size_bytes), begin_table_number(begin_number), end_table_number(end_number) {}
+
+    RecordQueue records;
+    std::size_t begin_table_number;
+    std::size_t end_table_number;
+    SlotMask collecting_mask = 0;  // The views whose opening was collected from this queue. Guarded by mutex_.
   };
 
   // A record of the queue. The row follows, unless it marks the opening of a view.
@@ -90,11 +100,12 @@ class BeforeImageLog {
 
   class Recorder final : public RowRecorder {
    public:
-    Recorder(BeforeImageLog& log, TableStorage& storage, std::size_t number, Arena& arena);
+    Recorder(BeforeImageLog& log, TableStorage& storage, ImageQueue& image_queue, std::size_t number, Arena& arena);
     void record_rows(std::size_t first_index, std::size_t row_count) override;
     void start_recording();
 
     TableStorage& table;
+    ImageQueue& queue;
     std::span<std::atomic<SlotMask>> released_masks;        // By block: the views that do not need it.
     std::atomic<SlotMask> finished_mask = 0;                // The views that need no block.
     std::array<std::size_t, kSlotCount> released_counts{};  // By slot, for the reader of its view.
@@ -113,16 +124,18 @@ class BeforeImageLog {
   }
   // Changes the state of a slot of `purpose` from `old_state`. Returns that slot, or kSlotCount if there is none.
   std::size_t exchange_state(ViewPurpose purpose, SlotState old_state, SlotState new_state);
-  void push_record(ImageHeader header, Bytes image);
-  // These three need mutex_.
-  void drain_queue();
-  void store_record(Bytes record);
-  void clear_stores(Slot& slot);
+  void push_record(ImageQueue& queue, ImageHeader header, Bytes image);
+  // These need mutex_.
+  void drain_queues();
+  void drain_queue(ImageQueue& queue);
+  void store_record(ImageQueue& queue, Bytes record);
+  void clear_stores(ImageQueue& queue, std::size_t slot);
+  void clear_all_stores(std::size_t slot);
 
   BeforeImageLimits limits_;
   std::vector<Bytes> values_;
+  std::deque<ImageQueue> queues_;
   std::deque<Recorder> recorders_;
-  RecordQueue queue_;
   // A view is intact as long as its bit is set.
   alignas(kCacheLineBytes) std::atomic<SlotMask> recording_mask_ = 0;
   alignas(kCacheLineBytes) std::mutex mutex_;

@@ -79,6 +79,36 @@ ReplicatedState::ReplicatedState(const StateMachineType& type, const StateMachin
   tables_.add_value(term_starts_);
 }
 
+inline void ReplicatedState::advance_time(const EntryHeader& header) {
+  try {
+    if (version_ != 0) state_machine_->advance_time(header.timestamp_ns);
+  } catch (...) {
+    throw_apply_failure(header, "advance_time");
+  }
+}
+
+inline std::size_t ReplicatedState::execute_command(const EntryHeader& header, Bytes command, ResultBuffer result) {
+  advance_time(header);
+  try {
+    const std::size_t size_bytes = state_machine_->apply_command(
+        {header.index, header.timestamp_ns, header.session_id, header.sequence}, command, result);
+    check_result_size(size_bytes);
+    return size_bytes;
+  } catch (...) {
+    throw_apply_failure(header, "apply_command");
+  }
+}
+
+bool ReplicatedState::can_offload_control_entry(const EntryHeader& header) {
+  if (header.type == EntryType::kNoOp) return !decode_lag_record(header);
+  return header.type != EntryType::kSettings && header.type != EntryType::kCheckpoint;
+}
+
+[[gnu::flatten]] void ReplicatedState::execute_entry(const EntryHeader& header, ExecutionResult& result) {
+  if (header.type != EntryType::kCommand) return advance_time(header);
+  result.size_bytes = execute_command(header, EntryRing::get_payload(header), result.bytes);
+}
+
 inline void ReplicatedState::begin_entry(const EntryHeader& header) {
   const EntryId id{header.index, header.term, header.checksum};
   CHECK(header.index == progress_.applied_id.index + 1 && header.timestamp_ns >= progress_.timestamp_ns);
@@ -87,21 +117,40 @@ inline void ReplicatedState::begin_entry(const EntryHeader& header) {
   }
   progress_.applied_id = id;
   progress_.timestamp_ns = header.timestamp_ns;
-  try {
-    if (progress_.settings.state_machine_id != 0) state_machine_->advance_time(header.timestamp_ns);
-  } catch (...) {
-    throw_apply_failure(header, "advance_time");
-  }
+}
+
+inline void ReplicatedState::begin_command(const EntryHeader& header, CommandResult& result) {
+  begin_entry(header);
+  // Admission guarantees that the session is open and that the number is new and within its window.
+  const Session* session = sessions_.find_session(header.session_id);
+  CHECK(session != nullptr && header.mark_distance < session->replicated.window_size);
+  CHECK(header.sequence - header.mark_distance >= session->replicated.mark);
+  result.session = session;
+  result.slot = &sessions_.get_window_slot(*session, header.sequence);
+  prefetch_for_write(result.slot);
+  sessions_.advance_window(*session, header.sequence - header.mark_distance, header.sequence);
+  result.timestamp_ns = header.timestamp_ns;
+  result.outcome = {header.sequence, header.index, header.payload_checksum, 0};
 }
 
 [[gnu::flatten]] SessionId ReplicatedState::apply_entry(const Entry& entry) {
+  CHECK(!is_offloaded_);
+  if (entry.header.type != EntryType::kCommand) {
+    advance_time(entry.header);
+    return record_entry(entry);
+  }
+  CommandResult& result = results_.front();
+  begin_command(entry.header, result);
+  result.outcome.result_size_bytes = execute_command(entry.header, entry.payload, result.bytes);
+  store_result(result);
+  return 0;
+}
+
+[[gnu::noinline]] SessionId ReplicatedState::record_entry(const Entry& entry) {
   const EntryHeader& header = entry.header;
+  CHECK(header.type != EntryType::kCommand && (!is_offloaded_ || can_offload(header)));
   begin_entry(header);
   switch (header.type) {
-    case EntryType::kCommand:
-      execute_command(header, entry.payload, results_.front());
-      store_result(results_.front());
-      break;
     case EntryType::kMembership:
       membership_ = load_struct<Membership>(entry.payload);
       break;
@@ -123,6 +172,7 @@ inline void ReplicatedState::begin_entry(const EntryHeader& header) {
       if (const auto lag_ns = decode_lag_record(header)) state_machine_->apply_wall_clock_lag(*lag_ns);
       check_results(header);
       break;
+    case EntryType::kCommand:
     case EntryType::kCheckpoint:
       break;
   }
@@ -131,42 +181,44 @@ inline void ReplicatedState::begin_entry(const EntryHeader& header) {
 
 // Reading a result right after the state machine has stored its fields would wait for all earlier stores, and those
 // miss the cache. So a second loop reads them.
-[[gnu::flatten]] std::span<const CommandResult> ReplicatedState::apply_commands(const EntryRing& ring,
-                                                                                std::size_t max_count) {
+template <typename Function>
+std::span<const CommandResult> ReplicatedState::apply_group(const EntryRing& ring, std::size_t max_count,
+                                                            Function get_result) {
   CHECK_LE(max_count, results_.size());
   const Index first_index = progress_.applied_id.index + 1;
   std::size_t count = 0;
   for (; count < max_count; ++count) {
     const EntryHeader& header = ring.get_header(first_index + count);
     if (header.type != EntryType::kCommand) break;
-    ring.prefetch_entry(first_index + count + (2 * kPrefetchGroupSize));
-    begin_entry(header);
-    execute_command(header, EntryRing::get_payload(header), results_[count]);
+    CommandResult& result = results_[count];
+    begin_command(header, result);
+    result.outcome.result_size_bytes = get_result(header, result.bytes);
   }
   const std::span<const CommandResult> results = std::span(results_).first(count);
   for (const CommandResult& result : results) store_result(result);
   return results;
 }
 
-inline void ReplicatedState::execute_command(const EntryHeader& header, Bytes command, CommandResult& result) {
-  // Admission guarantees that the session is open and that the number is new and within its window.
-  const Session* session = sessions_.find_session(header.session_id);
-  CHECK(session != nullptr && header.mark_distance < session->replicated.window_size);
-  CHECK(header.sequence - header.mark_distance >= session->replicated.mark);
-  result.session = session;
-  result.slot = &sessions_.get_window_slot(*session, header.sequence);
-  prefetch_for_write(result.slot);
-  sessions_.advance_window(*session, header.sequence - header.mark_distance, header.sequence);
-  result.timestamp_ns = header.timestamp_ns;
-  std::size_t size_bytes = 0;
-  try {
-    size_bytes = state_machine_->apply_command({header.index, header.timestamp_ns, header.session_id, header.sequence},
-                                               command, result.bytes);
-    check_result_size(size_bytes);
-  } catch (...) {
-    throw_apply_failure(header, "apply_command");
-  }
-  result.outcome = {header.sequence, header.index, header.payload_checksum, static_cast<std::uint32_t>(size_bytes)};
+[[gnu::flatten]] std::span<const CommandResult> ReplicatedState::apply_commands(const EntryRing& ring,
+                                                                                std::size_t max_count) {
+  CHECK(!is_offloaded_);
+  return apply_group(ring, max_count, [&](const EntryHeader& header, ResultBuffer output) {
+    ring.prefetch_entry(header.index + (2 * kPrefetchGroupSize));
+    return execute_command(header, EntryRing::get_payload(header), output);
+  });
+}
+
+[[gnu::flatten]] std::span<const CommandResult> ReplicatedState::record_commands(
+    const EntryRing& ring, std::span<const ExecutionResult> results) {
+  const std::size_t max_count = std::min(results.size(), kPrefetchGroupSize);
+  return apply_group(ring, max_count, [&](const EntryHeader& header, ResultBuffer output) {
+    ring.prefetch_entry(header.index + kPrefetchGroupSize);
+    if (results.size() > kPrefetchGroupSize) prefetch_for_read(&results[kPrefetchGroupSize]);
+    const ExecutionResult& result = results.front();
+    results = results.subspan(1);
+    store_struct(output, result.bytes);
+    return result.size_bytes;
+  });
 }
 
 inline void ReplicatedState::store_result(const CommandResult& result) {
@@ -195,6 +247,7 @@ inline void ReplicatedState::store_result(const CommandResult& result) {
 }
 
 Nanoseconds ReplicatedState::get_query_deadline(Bytes query) const {
+  CHECK(!is_offloaded_);
   try {
     return state_machine_->get_query_deadline(query);
   } catch (...) {
@@ -203,7 +256,7 @@ Nanoseconds ReplicatedState::get_query_deadline(Bytes query) const {
 }
 
 Bytes ReplicatedState::execute_query(Bytes query, MutableBytes buffer) const {
-  CHECK_LE(type_.max_query_result_bytes, buffer.size());
+  CHECK(!is_offloaded_ && type_.max_query_result_bytes <= buffer.size());
   try {
     const std::size_t max_bytes = type_.max_query_result_bytes;
     const std::size_t size_bytes = max_bytes > kMaxResultBytes
@@ -271,7 +324,7 @@ void ReplicatedState::prefetch_commands(const EntryRing& ring, Index first_index
 }
 
 void ReplicatedState::prefetch_group(std::size_t command_count) const {
-  if (progress_.settings.state_machine_id == 0) return;
+  if (version_ == 0) return;
   state_machine_->prefetch_commands(std::span(prefetch_group_).first(command_count));
 }
 
@@ -341,6 +394,7 @@ std::function<void()> ReplicatedState::prepare_reset() {
 }
 
 void ReplicatedState::load_snapshot(SnapshotInput& content, const TermStarts& term_starts, ProgressLog progress) {
+  CHECK(!is_offloaded_);
   ParallelInput input(content, progress);
   std::uint64_t version = 0;
   input.read_bytes(view_mutable_bytes(version));

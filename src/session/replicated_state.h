@@ -20,6 +20,12 @@ struct StateLimits {
   std::size_t max_window_slots = 0;
 };
 
+// What the state machine returned for one entry.
+struct ExecutionResult {
+  std::uint64_t size_bytes = 0;
+  std::array<std::byte, kMaxResultBytes> bytes{};
+};
+
 struct CommandResult {
   std::array<std::byte, kMaxResultBytes> bytes{};
   WindowSlot::Outcome outcome;
@@ -49,6 +55,24 @@ class ReplicatedState {
   // As apply_entry for the next `max_count` entries of `ring`, and faster, but it stops before one that is not a
   // command. The results are valid until the next entry is applied. Precondition: max_count <= kPrefetchGroupSize.
   std::span<const CommandResult> apply_commands(const EntryRing& ring, std::size_t max_count);
+
+  // ---- Applying in two steps, which may run on two threads at once ----
+
+  // While it is set, the state machine is ahead of the rest of the state, and only execute_entry and prefetch_commands
+  // may use it. Precondition: every executed entry is recorded.
+  void set_offloaded(bool is_offloaded) { is_offloaded_ = is_offloaded; }
+  [[nodiscard]] bool is_offloaded() const { return is_offloaded_; }
+  // Returns false for an entry that needs the whole state at its index, and so apply_entry.
+  static bool can_offload(const EntryHeader& header) {
+    return header.type == EntryType::kCommand || can_offload_control_entry(header);
+  }
+  // The first step: the calls of the state machine. `header` is in the ring. Throws as apply_entry does.
+  void execute_entry(const EntryHeader& header, ExecutionResult& result);
+  // The second step, as apply_commands and apply_entry. Precondition of record_entry: `entry` is not a command.
+  std::span<const CommandResult> record_commands(const EntryRing& ring, std::span<const ExecutionResult> results);
+  SessionId record_entry(const Entry& entry);
+
+  // ---- Queries, prefetches and snapshots ----
 
   // Like the state machine's method, but an exception counts as the earliest deadline that any query can have.
   [[nodiscard]] Nanoseconds get_query_deadline(Bytes query) const;
@@ -122,7 +146,10 @@ class ReplicatedState {
   [[nodiscard]] const TermStarts& get_term_starts() const { return term_starts_; }
   [[nodiscard]] const IncarnationTable& get_incarnations() const { return extension_.incarnations; }
   [[nodiscard]] const OperatorRecords& get_operator_records() const { return operator_records_; }
-  [[nodiscard]] const StateMachine& get_state_machine() const { return *state_machine_; }
+  [[nodiscard]] const StateMachine& get_state_machine() const {
+    CHECK(!is_offloaded_);
+    return *state_machine_;
+  }
   [[nodiscard]] bool has_session_counter() const { return extension_.session_counter.has_started(); }
   [[nodiscard]] SessionTable& get_sessions() { return sessions_; }
   [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
@@ -143,8 +170,16 @@ class ReplicatedState {
     bool operator==(const SnapshotExtension&) const = default;
   };
 
+  static bool can_offload_control_entry(const EntryHeader& header);
+  void advance_time(const EntryHeader& header);
+  // Returns the size of the result.
+  std::size_t execute_command(const EntryHeader& header, Bytes command, ResultBuffer result);
+  // `get_result` has the header and a ResultBuffer as arguments, and returns the size of the result.
+  template <typename Function>
+  std::span<const CommandResult> apply_group(const EntryRing& ring, std::size_t max_count, Function get_result);
   void begin_entry(const EntryHeader& header);
-  void execute_command(const EntryHeader& header, Bytes command, CommandResult& result);
+  // Sets all of `result` but its bytes and their size.
+  void begin_command(const EntryHeader& header, CommandResult& result);
   void store_result(const CommandResult& result);
   void prefetch_group(std::size_t command_count) const;
   // Precondition: an exception is being handled.
@@ -155,21 +190,24 @@ class ReplicatedState {
   void load_extension(SnapshotInput& input);
   void save_state(const Progress& progress, SnapshotView& view, SnapshotOutput& output) const;
 
+  // All that the first step uses, on cache lines of their own.
   const StateMachineType& type_;
   std::unique_ptr<StateMachine> state_machine_;
   TableStateMachine* table_machine_;  // The same, or null.
-  TableSet tables_;
+  StateMachineVersion version_ = 0;
+  mutable std::array<Bytes, kPrefetchGroupSize> prefetch_group_;  // Scratch space of the prefetches.
+
+  alignas(kCacheLineBytes) TableSet tables_;
   SessionTable sessions_;
   OperatorRecords operator_records_;
   ClusterSettings local_settings_;
   Progress progress_;
   const WindowSlot* last_result_slot_ = nullptr;
   ResultChecker result_checker_;
-  StateMachineVersion version_ = 0;
+  bool is_offloaded_ = false;
   bool throws_on_divergence_ = false;
   Membership membership_;
   SnapshotExtension extension_;
-  mutable std::array<Bytes, kPrefetchGroupSize> prefetch_group_;  // Scratch space of prefetch_entries.
   std::array<CommandResult, kPrefetchGroupSize> results_;
   TermStarts term_starts_;
 };

@@ -399,6 +399,10 @@ RunSummary run_random_simulation(std::uint64_t seed, bool prints_log) {
   if (seed % 5 == 1) options.node.before_image_limits = {.queue_bytes = 8 * kKibibyte, .heap_bytes = 16 * kKibibyte};
   if (seed % 1'000'000 >= kSiteSeedOffset && seed % 1'000'000 < kBoundedMoveSeedOffset)
     draw_placements(random, options);
+  if (seed % 1'000'000 >= kExecutorSeedOffset && seed % 1'000'000 < kHandoverSeedOffset) {
+    options.node.has_executor = true;
+    options.config.high_rate_entries_per_s = draw_one_of(random, {0, 0, 1000});
+  }
   if (seed % 1'000'000 >= kHandoverSeedOffset && seed % 1'000'000 < kSiteSeedOffset) {
     options.config.handover_timeout_ns = draw_one_of(random, {2, 4, 10}) * kMillisecond;
     if (draw_one_of(random, {false, true})) draw_placements(random, options);

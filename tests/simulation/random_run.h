@@ -23,6 +23,8 @@ inline constexpr std::uint64_t kBoundedMoveSeedOffset = 800'000;
 inline constexpr std::uint64_t kSiteSeedOffset = 700'000;
 // From this offset to kSiteSeedOffset, they have a handover timeout, and half of them sites too.
 inline constexpr std::uint64_t kHandoverSeedOffset = 600'000;
+// From this offset to kHandoverSeedOffset, a leader has an Executor, and uses it at low rates.
+inline constexpr std::uint64_t kExecutorSeedOffset = 500'000;
 
 struct RunSummary {
   std::uint64_t event_count = 0;

@@ -52,6 +52,7 @@ struct SimulatedNode::Process {
              .random_seed = node.scheduler_.get_random()(),
              .client_agent_count = node.environment_.options.client_agent_count,
              .peer_agent_count = node.environment_.options.peer_agent_count,
+             .has_executor = node.environment_.options.has_executor,
              .is_alone_on_host = node.environment_.options.is_alone_on_host,
              // Only dedicated mode has several peer agents.
              .is_spinning = node.environment_.options.peer_agent_count > 1,
@@ -145,6 +146,7 @@ Config SimulatedNode::get_local_config() const {
 void SimulatedNode::start_threads() {
   const ReplicaAgents& agents = process_->replica.get_agents();
   process_->agents = {{agents.sequencer}, {agents.log_writer}};
+  if (agents.executor != nullptr) process_->agents.push_back({agents.executor});
   for (Agent* agent : agents.client_agents) process_->agents.push_back({agent});
   for (Agent* agent : agents.peer_agents) process_->agents.push_back({agent});
   for (const NamedTask& named : agents.tasks) {

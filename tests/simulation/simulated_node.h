@@ -15,6 +15,7 @@ namespace flatlog {
 struct NodeOptions {
   std::size_t client_agent_count = 1;
   std::size_t peer_agent_count = 1;
+  bool has_executor = false;
   Nanoseconds max_poll_delay_ns = 20 * kMicrosecond;  // From new work to the next round of polls.
   double poll_skip_probability = 0;                   // That an agent sits out a round.
   double worker_preemption_probability = 0;           // That a datagram worker stops at a step inside its poll.

@@ -6,7 +6,6 @@
 namespace flatlog {
 namespace {
 
-constexpr std::size_t kMaxQueriesPerCall = 64;
 // The libraries' default timeout, after which most clients no longer wait for the reply.
 constexpr Nanoseconds kMaxCommitWaitNs = 5 * kSecond;
 
@@ -226,10 +225,11 @@ inline std::size_t ReplyRouter::complete_commands(const Deferred& run, std::span
   }
 }
 
-std::size_t ReplyRouter::complete_queries(Index commit_index, const Clock& clock, Nanoseconds max_duration_ns) {
+std::size_t ReplyRouter::complete_queries(Index commit_index, std::size_t max_count, const Clock& clock,
+                                          Nanoseconds max_duration_ns) {
   const Index applied_index = state_.get_applied_id().index;
   std::size_t count = 0;
-  for (std::optional<Nanoseconds> start_ns; count < kMaxQueriesPerCall; ++count) {
+  for (std::optional<Nanoseconds> start_ns; count < max_count; ++count) {
     const Bytes record = queries_.peek_record();
     if (record.empty()) break;
     const auto query = load_struct<DeferredQuery>(record);

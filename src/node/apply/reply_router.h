@@ -62,7 +62,8 @@ class ReplyRouter {
   // that applied one entry.
   void complete_deferred(std::span<const CommandResult> results, SessionId registered_id, Nanoseconds commit_time_ns);
   // Starts no further query of an embedded state machine after `max_duration_ns`.
-  std::size_t complete_queries(Index commit_index, const Clock& clock, Nanoseconds max_duration_ns);
+  std::size_t complete_queries(Index commit_index, std::size_t max_count, const Clock& clock,
+                               Nanoseconds max_duration_ns);
   // Answers everything that waits, because leadership was lost.
   void abort_deferred();
   // Call while the leader cannot commit. Answers kOutcomeUnknown to the commands that have waited for seconds.

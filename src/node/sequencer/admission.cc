@@ -262,7 +262,9 @@ void Admission::admit_query(const RequestRecord& record, Bytes payload) {
   if (!check_overload(record)) return;
   Index index = log_.get_commit_index();
   // A query sees the time of the last applied entry. So after a deadline, it waits for an entry with the present time.
-  if (const Nanoseconds time_ns = raft_.get_log_time_ns(); state_.get_query_deadline(payload) <= time_ns) {
+  // ReplyRouter::complete_queries tests this again, so that the test here only saves time.
+  const Nanoseconds time_ns = raft_.get_log_time_ns();
+  if (!state_.is_offloaded() && state_.get_query_deadline(payload) <= time_ns) {
     if (log_.get_last_timestamp_ns() < time_ns) {
       if (!reserve_space(requester, 0)) return;
       raft_.append_entry(EntryType::kNoOp);

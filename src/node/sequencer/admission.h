@@ -25,6 +25,8 @@ class Admission {
             const ReplicatedLog& log, ReplicatedState& state, ReplyRouter& replies, Arena& arena);
 
   [[nodiscard]] bool is_serving() const;
+  // While it is true, the state may be offloaded during the next admit_requests.
+  [[nodiscard]] bool was_serving_in_last_cycle() const { return overload_term_ != 0; }
   // Returns whether the log has so little free space that commands are refused.
   [[nodiscard]] bool is_log_full(std::size_t unwritten_bytes) const;
 

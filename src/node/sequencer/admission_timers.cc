@@ -85,6 +85,7 @@ void Admission::append_awaited_entry() {
 
 // Work is overdue if the last applied entry left some of it. Returns the number of no-ops appended.
 std::size_t Admission::drain_overdue_timers() {
+  if (state_.is_offloaded()) return 0;
   if (!is_serving() || state_.get_state_machine().get_next_deadline() > state_.get_timestamp_ns()) {
     timer_pacer_.stop_pacing();
     return 0;

@@ -24,6 +24,10 @@ constexpr Index kMaxPostponedCount = 256;
 // The polls of an embedded state machine may be far apart because of its own commands.
 constexpr Nanoseconds kRarePollIntervalNs = 200 * kMicrosecond;
 constexpr Index kAppliesPerClockRead = 64;
+constexpr std::size_t kMaxQueriesPerPoll = 64;
+// Queries, timers and snapshots need the state machine, so the executor returns it after this time.
+constexpr Nanoseconds kMaxOffloadNs = 200 * kMicrosecond;
+constexpr std::size_t kMaxQueriesPerOffload = 1024;
 
 RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_seed) {
   const Config& config = parts.replica.config;
@@ -178,7 +182,7 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   work_count += advance_install();
   track_leadership();
   work_count += admission_.admit_requests(now_ns, disk_.durable_index, auditor_.get_confirmed_index());
-  if (now_ns >= next_timer_ns_) run_timers(now_ns);
+  if (now_ns >= next_timer_ns_ && !parts_.state.is_offloaded()) run_timers(now_ns);
   raft_.end_cycle();
   track_leadership();
   publish_log();
@@ -191,22 +195,33 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   const bool is_write_due = log_.get_last_index() > previous_last_index || disk_.durable_index > previous_durable_index;
   const bool yields_to_writer =
       leader_term_ == 0 && is_write_due && log_.get_commit_index() < applied_index_ + kMaxPrefetchLead;
-  const bool applies_entries = !is_installing_ && !yields_to_writer;
+  const bool applies_entries = !is_installing_ && (!yields_to_writer || parts_.state.is_offloaded());
+  const bool offloads = should_offload();
   if (applies_entries) {
     if (leader_term_ != 0) work_count += replies_.release_held_replies();
-    if (!must_await_snapshot()) work_count += apply_entries();
+    work_count += advance_state(offloads);
     raft_.report_applied_results(parts_.state.get_applied_results());
     auditor_.check_applied_entries();
     auditor_.run_cycle(!disk_.is_log_full);
-    query_count = replies_.complete_queries(log_.get_commit_index(), parts_.replica.clock,
-                                            raft_.get_timing().liveness_interval_ns);
+  }
+  if (applies_entries && !parts_.state.is_offloaded()) {
+    query_count =
+        replies_.complete_queries(log_.get_commit_index(), offloads ? kMaxQueriesPerOffload : kMaxQueriesPerPoll,
+                                  parts_.replica.clock, raft_.get_timing().liveness_interval_ns);
   }
   raft_.report_awaiting_results(replies_.awaits_results());
   replies_.publish_replies();
-  if (!is_installing_ && parts_.snapshot_source != nullptr) parts_.snapshot_source->serve_snapshotter();
+  if (!is_installing_ && !parts_.state.is_offloaded()) {
+    if (parts_.snapshot_source != nullptr) parts_.snapshot_source->serve_snapshotter();
+    if (offloads && applied_index_ < log_.get_commit_index() && now_ns < next_timer_ns_) {
+      start_offload();
+      ++work_count;
+    }
+  }
   work_count += publish_notice();
   // The cache misses of uncommitted entries overlap with their replication.
-  if (applies_entries && log_.get_last_index() >= prefetched_index_ + kMinPrefetchCount) prefetch_entries();
+  if (applies_entries && !offloads && log_.get_last_index() >= prefetched_index_ + kMinPrefetchCount)
+    prefetch_entries();
   work_count += synchronize_hard_state();
   stalls_.record_poll(
       now_ns, work_count + query_count,
@@ -298,6 +313,7 @@ std::size_t Sequencer::advance_install() {
   FetchChannel& fetch = parts_.fetch;
   const Stage stage = fetch.install_stage.load(std::memory_order_acquire);
   if (stage == Stage::kRequested) {
+    if (parts_.state.is_offloaded()) return 0;
     const InputStatus status = raft_.begin_install(fetch.install_term, fetch.install_id);
     if (status == InputStatus::kRetry) return 0;
     is_installing_ = status == InputStatus::kDone;
@@ -336,6 +352,51 @@ bool Sequencer::must_await_snapshot() const {
          parts_.replica.tasks.confirmation.awaited_index <= auditor_.get_confirmed_index();
 }
 
+bool Sequencer::should_offload() const {
+  return parts_.executor != nullptr && is_rate_high_ && leader_term_ != 0 && admission_.was_serving_in_last_cycle() &&
+         !raft_.is_transferring();
+}
+
+// Applies committed entries, or records those that the executor has executed. Returns their count. The state stays
+// offloaded only if `offloads` is set.
+std::size_t Sequencer::advance_state(bool offloads) {
+  const Index previous_index = applied_index_;
+  bool applies_entries = !offloads;
+  if (parts_.state.is_offloaded()) {
+    record_executed_entries();
+    if (!offloads || poll_time_ns_ >= offload_end_ns_ || applied_index_ == log_.get_commit_index()) {
+      parts_.executor->stop_execution();
+      record_executed_entries();
+      parts_.state.set_offloaded(false);
+      // The executor's thread is stalled, or the next entry cannot be offloaded.
+      applies_entries |= applied_index_ == offload_start_index_;
+    }
+  }
+  if (applies_entries && !must_await_snapshot()) apply_entries();
+  return applied_index_ - previous_index;
+}
+
+void Sequencer::start_offload() {
+  offload_start_index_ = applied_index_;
+  offload_end_ns_ = std::min(poll_time_ns_ + kMaxOffloadNs, next_timer_ns_);
+  parts_.state.set_offloaded(true);
+  parts_.executor->start_execution();
+}
+
+void Sequencer::record_executed_entries() {
+  Executor& executor = *parts_.executor;
+  const Index last_index = executor.get_executed_index();
+  if (applied_index_ == last_index) return;
+  const Nanoseconds commit_time_ns = parts_.replica.clock.get_monotonic_ns();
+  while (applied_index_ < last_index) {
+    // A held reply needs the result checksum at its own index.
+    const Index count = replies_.may_hold_replies() ? 1 : last_index - applied_index_;
+    finish_group(parts_.state.record_commands(parts_.ring, executor.get_results(applied_index_ + 1, count)),
+                 commit_time_ns);
+  }
+  executor.release_results(last_index);
+}
+
 std::size_t Sequencer::apply_entries() {
   const Index backlog_count = log_.get_commit_index() - applied_index_;
   if (backlog_count == 0) return 0;
@@ -355,7 +416,8 @@ std::size_t Sequencer::apply_entries() {
       is_embedded || (leader_term_ != 0 && replies_.may_hold_replies()) ? 1 : ReplicatedState::kPrefetchGroupSize;
   for (Index checked_index = applied_index_; applied_index_ < last_index;) {
     if (prefetched_index_ <= applied_index_) prefetch_entries();
-    apply_group(std::min(std::min(last_index, prefetched_index_) - applied_index_, max_group_size), start_ns);
+    const Index max_count = std::min(std::min(last_index, prefetched_index_) - applied_index_, max_group_size);
+    finish_group(parts_.state.apply_commands(parts_.ring, max_count), start_ns);
     if (start_ns == 0 || (!is_embedded && applied_index_ < checked_index + kAppliesPerClockRead)) continue;
     checked_index = applied_index_;
     // A slow state machine must not keep this replica silent for an election timeout, or count as a pause.
@@ -365,14 +427,14 @@ std::size_t Sequencer::apply_entries() {
   return applied_index_ - previous_index;
 }
 
-// Applies up to `max_count` commands, or one other entry.
-void Sequencer::apply_group(std::size_t max_count, Nanoseconds commit_time_ns) {
+// Accounts for the commands that were just applied, or if there are none, applies the next entry, which is of another
+// type.
+void Sequencer::finish_group(std::span<const CommandResult> results, Nanoseconds commit_time_ns) {
   ServingSource* snapshot_source = parts_.snapshot_source;
-  const std::span<const CommandResult> results = parts_.state.apply_commands(parts_.ring, max_count);
   SessionId registered_id = 0;
   if (results.empty()) {
     const Entry entry = parts_.ring.get_entry(++applied_index_);
-    registered_id = parts_.state.apply_entry(entry);
+    registered_id = parts_.state.is_offloaded() ? parts_.state.record_entry(entry) : parts_.state.apply_entry(entry);
     if (snapshot_source != nullptr) snapshot_source->record_entry(entry);
   } else if (snapshot_source != nullptr) {
     snapshot_source->record_commands(parts_.ring, results.size());
@@ -405,8 +467,8 @@ void Sequencer::publish_log() {
 
 void Sequencer::run_timers(Nanoseconds now_ns) {
   next_timer_ns_ = now_ns + config_.heartbeat_interval_ns;
-  const bool is_rate_high = rate_detector_.record_progress(now_ns, log_.get_last_index());
-  const bool is_loaded = is_rate_high && !raft_.is_leader() && !raft_.is_fetch_needed();
+  is_rate_high_ = rate_detector_.record_progress(now_ns, log_.get_last_index());
+  const bool is_loaded = is_rate_high_ && !raft_.is_leader() && !raft_.is_fetch_needed();
   if (is_loaded != is_loaded_follower()) is_loaded_follower_.store(is_loaded, std::memory_order_relaxed);
   admission_.run_timers();
   if (raft_.is_leader() && !raft_.has_quorum_log_space()) replies_.abort_overdue_commands(now_ns);

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/agent.h"
+#include "node/apply/executor.h"
 #include "node/apply/reply_router.h"
 #include "node/apply/result_auditor.h"
 #include "node/apply/result_counter.h"
@@ -31,6 +32,7 @@ struct SequencerParts {
   FetchChannel& fetch;
   const Snapshotter& snapshotter;
   ServingSource* snapshot_source;  // Null if snapshots are saved from a second instance.
+  Executor* executor;              // May be null.
   ResultCounter& result_counter;
   const ProcessStatistics& process;
   Seqlock<ReplicaStatus>& status;
@@ -85,8 +87,12 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   std::size_t receive_fetched_entries();
   std::size_t advance_install();
   [[nodiscard]] bool must_await_snapshot() const;
+  [[nodiscard]] bool should_offload() const;
+  std::size_t advance_state(bool offloads);
+  void start_offload();
+  void record_executed_entries();
   std::size_t apply_entries();
-  void apply_group(std::size_t max_count, Nanoseconds commit_time_ns);
+  void finish_group(std::span<const CommandResult> results, Nanoseconds commit_time_ns);
   void prefetch_entries();
   void publish_log();
   std::size_t publish_notice();
@@ -107,7 +113,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   Admission admission_;
   ResultAuditor auditor_;
   ClockAnchorStore anchor_store_;
-  HighRateDetector rate_detector_;
+  HighRateDetector rate_detector_{config_.high_rate_entries_per_s};
   FreshnessPublisher freshness_{config_, raft_, log_, parts_.published};
   StallRecorder stalls_{{parts_.replica, raft_, parts_.peers, replies_.get_commit_meter(), parts_.clients.repeat_count,
                          parts_.published.stalls, parts_.is_spinning}};
@@ -119,9 +125,12 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   bool is_saving_hard_state_ = false;
   bool is_installing_ = false;  // The fetcher owns the serving state.
   bool are_polls_rare_ = false;
+  bool is_rate_high_ = false;
   Nanoseconds poll_time_ns_ = 0;
   Index applied_index_ = 0;
   Index prefetched_index_ = 0;
+  Index offload_start_index_ = 0;  // The applied index when the executor last got the state machine.
+  Nanoseconds offload_end_ns_ = 0;
   Index recovered_index_ = ~Index{0};  // The results up to here are from before the start, and are not counted.
   Term leader_term_ = 0;               // 0 unless this replica leads.
   struct {

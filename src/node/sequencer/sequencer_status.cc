@@ -72,8 +72,10 @@ void Sequencer::publish_status(Nanoseconds now_ns) {
     status_.result_checksum = state.get_result_checksum();
     status_.session_count = state.get_sessions().get_session_count();
     status_.window_slot_count = state.get_sessions().get_window_slot_count();
-    status_.state_machine_occupancy = state.get_state_machine().get_occupancy();
-    details_.extra_occupancy = state.get_state_machine().get_extra_occupancy();
+    if (!state.is_offloaded()) {
+      status_.state_machine_occupancy = state.get_state_machine().get_occupancy();
+      details_.extra_occupancy = state.get_state_machine().get_extra_occupancy();
+    }
     status_.settings = state.get_settings();
     // Tools of version 0.1 know the id only without a version in it.
     if (state.get_version() != 0) status_.settings.state_machine_id = state.get_local_settings().state_machine_id;

@@ -42,6 +42,7 @@ void ServingSource::record_rare_entry(const Entry& entry) {
 }
 
 void ServingSource::open_view(ViewPurpose purpose) {
+  CHECK(!state_.is_offloaded());
   if (oracle_ != nullptr) oracle_->record_view(purpose);
   images_.open_view(purpose);
 }
