@@ -21,11 +21,18 @@ void visit_anchors(const RaftContext& context, const Ballot& ballot, const Visit
   for (const Peer* peer : context.peers.get_voters()) visit_both(ballot.get_vote(*peer).clock_anchors);
 }
 
-// Each current anchor is a lower bound, so the highest reading loses the least time.
+// Returns a time that is not ahead of the clock of `anchor`'s leader, as far as that clock has set timestamps.
+Nanoseconds read_lower_bound_ns(const RaftContext& context, const ClockAnchor& anchor) {
+  const Nanoseconds last_timestamp_ns = context.log.get_last_timestamp_ns();
+  const Nanoseconds time_ns = read_anchor_ns(anchor, context.monotonic_ns, last_timestamp_ns);
+  if (anchor.source != ClockSource::kLegacyLeader) return time_ns;
+  // A leader of version 0.3 may have run at half speed from this anchor to the last entry, and lost as much as it
+  // gained.
+  return time_ns - std::max<Nanoseconds>(clamp_time_ns(last_timestamp_ns) - anchor.origin_time_ns, 0);
+}
+
+// Each current anchor gives a lower bound, so the highest one loses the least time.
 std::optional<ClockAnchor> select_current_anchor(const RaftContext& context, const Ballot& ballot) {
-  const auto read_ns = [&](const ClockAnchor& anchor) {
-    return read_anchor_ns(anchor, context.monotonic_ns, context.log.get_last_timestamp_ns());
-  };
   std::optional<ClockAnchor> selected;
   visit_anchors(context, ballot, [&](ClockAnchor anchor) {
     if (!context.log_clock.is_current(anchor)) return;
@@ -35,7 +42,7 @@ std::optional<ClockAnchor> select_current_anchor(const RaftContext& context, con
       const bool is_legacy = std::max(anchor.source, other.source) == ClockSource::kLegacyLeader;
       anchor = merge_anchors(anchor, other, context.monotonic_ns, is_legacy ? ballot.get_age_ns() : kUnboundedOffsetNs);
     });
-    if (!selected || read_ns(anchor) > read_ns(*selected)) selected = anchor;
+    if (!selected || read_lower_bound_ns(context, anchor) > read_lower_bound_ns(context, *selected)) selected = anchor;
   });
   return selected;
 }
@@ -102,8 +109,8 @@ Nanoseconds compute_time_without_anchor_ns(const RaftContext& context, const Bal
 ClockAnchor make_first_anchor(const RaftContext& context, const Ballot& ballot) {
   const Nanoseconds last_timestamp_ns = context.log.get_last_timestamp_ns();
   const std::optional<ClockAnchor> anchor = select_current_anchor(context, ballot);
-  const Nanoseconds estimate_ns = anchor ? read_anchor_ns(*anchor, context.monotonic_ns, last_timestamp_ns)
-                                         : compute_time_without_anchor_ns(context, ballot);
+  const Nanoseconds estimate_ns =
+      anchor ? read_lower_bound_ns(context, *anchor) : compute_time_without_anchor_ns(context, ballot);
   const Nanoseconds time_ns = clamp_time_ns(std::max(estimate_ns, last_timestamp_ns));
   return {ClockSource::kLeader, context.state.term, time_ns, time_ns - context.monotonic_ns,
           anchor ? advance_anchor(*anchor, context.monotonic_ns).slowdown_ns : 0};

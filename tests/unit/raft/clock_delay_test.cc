@@ -176,6 +176,31 @@ TEST_F(ClockDelayTest, CandidateThatMissedASlowdownOfVersion03DoesNotUndoIt) {
   EXPECT_EQ(get_error_ns(), 0);
 }
 
+TEST_F(ClockDelayTest, OnlyAnchorDoesNotUndoASlowdownOfVersion03ThatItMissed) {
+  // Log time gains kPauseNs between the anchor and the last entry, in which it can lose up to kPauseNs.
+  for (const Nanoseconds slowdown_ns : {kPauseNs, kPauseNs / 2, Nanoseconds{0}}) {
+    start_replica({.peer_feature_level = kMinPeerFeatureLevel});
+    deliver_notice(make_notice(1, slowdown_ns));
+    pause_replica(kPauseNs + slowdown_ns);
+    receive_entry(1);
+    pause_replica(2 * kPauseNs);
+    start_candidacy();
+    win_election(make_vote());
+    EXPECT_EQ(get_error_ns(), slowdown_ns - kPauseNs - (kPauseNs / 1000));
+  }
+}
+
+TEST_F(ClockDelayTest, AnchorOfVersion03AfterTheLastEntryLosesNoTime) {
+  start_replica({.peer_feature_level = kMinPeerFeatureLevel});
+  receive_entry(1);
+  pause_replica(kPauseNs);
+  deliver_notice(make_notice());
+  pause_replica(kPauseNs);
+  start_candidacy();
+  win_election(make_vote());
+  EXPECT_EQ(get_error_ns(), 0);
+}
+
 TEST_F(ClockDelayTest, VoteForACandidateOfVersion03StartsWithTheCommittedAnchor) {
   start_replica();
   const ClockNotice notice = make_notice();
