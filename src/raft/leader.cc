@@ -98,8 +98,7 @@ Reason Leader::start_transfer(ReplicaId target_id) {
 
 void Leader::handle_peer_exit(const Peer& peer) {
   health_.record_exit(peer);
-  monitor_.update_reachability();
-  monitor_.update_log_space();
+  monitor_.update_quorums();
 }
 
 void Leader::forget_incarnation(const Peer& peer) {
@@ -121,7 +120,7 @@ void Leader::handle_append_response(const Peer& peer, const AppendResponse& resp
   rounds_.handle_acknowledgement(peer);
   health_.record_response(peer);
   planner_.record_response(peer);
-  if (!monitor_.has_reachable_quorum()) monitor_.update_reachability();
+  if (!monitor_.has_reachable_quorum()) monitor_.update_quorums();
   needs_commit_check_ = true;
 }
 

@@ -51,9 +51,14 @@ Nanoseconds ProgressMonitor::get_timeout_ns(int step_down_count) const {
   return std::max(context_.timing.progress_timeout_ns << (kBackoffFactorLog2 * step_down_count), min_timeout_ns_);
 }
 
-void ProgressMonitor::run_timer() {
+void ProgressMonitor::update_quorums() {
   update_reachability();
   update_log_space();
+  update_catch_up();
+}
+
+void ProgressMonitor::run_timer() {
+  update_quorums();
   update_stall();
   update_backoff();
   for (const Peer* peer : context_.peers.get_voters()) update_delivery_gap(*peer);
@@ -111,6 +116,25 @@ void ProgressMonitor::update_log_space() {
   };
   // Voters that do not answer are no reason to refuse commands, unless the log of another one is full.
   has_quorum_log_space_ = health_.count_voters(is_full) == 0 || health_.has_majority(has_space);
+}
+
+// Most fetches, as after a short restart, end within the time that a disk gets for one write.
+void ProgressMonitor::update_catch_up() {
+  const Nanoseconds now_ns = context_.now_ns;
+  for (const Peer* peer : context_.peers.get_voters()) {
+    const PeerHealth health = health_.get_health(*peer);
+    Nanoseconds& start_ns = fetch_starts_ns_[context_.peers.get_slot_index(*peer)];
+    if (!health.is_fetching || !health.can_acknowledge()) {
+      start_ns = 0;
+    } else if (start_ns == 0) {
+      start_ns = now_ns;
+    }
+  }
+  is_catch_up_awaited_ = health_.has_majority([&](const Peer& peer, PeerHealth health) {
+    health.is_fetching &=
+        now_ns - fetch_starts_ns_[context_.peers.get_slot_index(peer)] >= context_.options.disk_stall_timeout_ns;
+    return can_write_entries(peer, health);
+  });
 }
 
 void ProgressMonitor::update_stall() {

@@ -13,8 +13,7 @@ class ProgressMonitor {
   // Call once per heartbeat interval, after the replicator and the health model have recorded the local state.
   void run_timer();
   // Call after an exit, and after a response while no quorum is reachable.
-  void update_reachability();
-  // Call after an exit too.
+  void update_quorums();
   void update_log_space();
 
   // False if the reachable voters include no verified majority, and cannot complete a rejoin round either.
@@ -29,7 +28,8 @@ class ProgressMonitor {
   }
   // True if that stall is a reason to refuse commands. Disks that completed the last commit slowly get more time.
   [[nodiscard]] bool is_refusal_due() const {
-    return is_quorum_stalled() && (!has_storing_quorum_ || context_.now_ns - stall_start_ns_ >= refusal_delay_ns_);
+    if (!is_quorum_stalled() || is_catch_up_awaited_) return false;
+    return !has_storing_quorum_ || context_.now_ns - stall_start_ns_ >= refusal_delay_ns_;
   }
 
   // Returns whether `peer` is a follower that takes entries as fast as they arrive.
@@ -55,6 +55,8 @@ class ProgressMonitor {
   [[nodiscard]] bool has_quorum_of(Predicate is_present) const;
   [[nodiscard]] bool has_received_sample(const Peer& peer) const;
   [[nodiscard]] Nanoseconds get_timeout_ns(int step_down_count) const;
+  void update_reachability();
+  void update_catch_up();
   void update_stall();
   void update_delivery_gap(const Peer& peer);
   void update_backoff();
@@ -64,6 +66,8 @@ class ProgressMonitor {
   const Replicator& replicator_;
   const HealthModel& health_;
   PerPeer<Deliveries> deliveries_{};
+  PerPeer<Nanoseconds> fetch_starts_ns_{};  // Since when each voter has been both responding and fetching, or 0.
+  bool is_catch_up_awaited_ = false;  // A majority can write entries once its recently started fetches have ended.
   bool has_reachable_quorum_ = true;
   bool has_quorum_log_space_ = true;
   bool has_storing_quorum_ = true;  // A majority can store entries.

@@ -426,6 +426,24 @@ TEST_F(ProgressScenario, MajorityThatNeedsAFetchingFollowerCausesBusy) {
   commit_commands(1);
 }
 
+TEST_F(ProgressScenario, ShortCatchUpOfANeededVoterCausesNoRefusal) {
+  for (const bool is_other_voter_first : {false, true}) {
+    start_with_default_timeouts(3, 128 * kKibibyte);
+    RawClient client(get_cluster(), 1);
+    const SessionId session_id = client.register_session();
+    crash_nodes({2});
+    commit_commands(40, 1000);
+    advance_time(kSecond);
+    if (is_other_voter_first) crash_nodes({3});
+    start_nodes({2});
+    advance_time(45 * kMillisecond);
+    if (!is_other_voter_first) crash_nodes({3});
+    advance_time(25 * kMillisecond);
+    ASSERT_TRUE(is_fetching(2));
+    EXPECT_EQ(client.execute_command(session_id, 1, get_history().create_command(64)).status, Status::kOk);
+  }
+}
+
 TEST_F(ProgressScenario, CommandThatWaitsForACatchUpOrADiskEndsAfterFiveSeconds) {
   for (const bool is_fetch : {true, false}) {
     is_fetch ? start_with_fetching_follower(3, 2 * kKibibyte) : start_with_default_timeouts(3);
