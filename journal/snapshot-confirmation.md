@@ -32,14 +32,14 @@ A notice is accepted only while the log is unusable. A record is better, because
 such a distance exceeds the ring of a node whose log is full, that node needs a larger ring or a rebuild. A second save after a failed read-back
 has less look-ahead; a restart restores it.
 
-A leader of 0.3.0 sends no notice, and nothing else that it serves replaces one. This is from its code; none of these was built:
+A leader of 0.3.0 sends no notice, so at first commits stopped if its majority needed the full follower.
 
-| Substitute | Why not |
+| Substitute | Result |
 |---|---|
 | The voters' `status`, which has the result checksum | It needs a client's or an administrator's certificate, and a node has neither. |
 | An uncommitted record in the follower's ring | It confirms only the index of the previous record, and the snapshot is usually later. |
 | Upgraded followers exchange their checksums | They are a majority only if no voter of 0.3.0 is needed. |
-| The full follower forces an election | It must have the latest log, and the simulator cannot test it beside 0.3.0. |
+| **The full follower forces an election** | Chosen, after I had rejected it because the follower must have the latest log. It has: either its ring holds all of the leader's entries, or that ring is full, and then has the record. As the leader it counts the checksums in the responses, which 0.3.0 sends too. `test_mixed_versions.py` runs it against that release. |
 
 Without a majority nothing is confirmed, so a survivor whose log is damaged no longer saves the state that only its memory has, and `recover` may get
 less from it. That follows from the code, and was not tested.

@@ -15,6 +15,9 @@ git archive $previous_commit | tar --extract --directory=$source_directory
 cmake -S $source_directory --preset release -DFLATLOG_BUILD_TESTS=OFF --log-level=WARNING > /dev/null
 nice -n 19 cmake --build $source_directory/build/release --target flatlog --parallel "$(get_job_count)"
 
+FLATLOG_PREVIOUS_EXECUTABLE=$source_directory/build/release/flatlog \
+  /usr/bin/python3 -m pytest -q tests/acceptance/test_mixed_versions.py
+
 # The second run uses TLS.
 /usr/bin/python3 tests/acceptance/campaign.py --previous-executable=$source_directory/build/release/flatlog \
   --directory=build --runs=2 --fault-count=5 --rate=1000

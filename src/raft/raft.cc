@@ -116,6 +116,8 @@ void Raft::end_cycle() {
     if (auto* follower = std::get_if<Follower>(&role_)) {
       follower->run_cycle();
       commit_notices_.send_due_notices(follower->get_leader_id());
+      if (context_.disk.awaits_confirmation) campaign_for_confirmation(*follower);
+      if (context_.is_vote_unsaved()) return;
       if (silence_detector_.get_successor_id() != 0) run_handover();
       if (context_.is_vote_unsaved()) return;
     }

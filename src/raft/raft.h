@@ -49,6 +49,8 @@ class Raft {
   // The monotonic clock without this replica's own pauses. All failure detection uses it.
   [[nodiscard]] Nanoseconds get_running_time_ns() const { return context_.now_ns; }
   [[nodiscard]] ReplicaId get_leader_id() const;
+  // Returns whether this replica follows a leader that sends result notices.
+  [[nodiscard]] bool expects_result_notices() const;
   [[nodiscard]] const RaftOptions& get_options() const { return context_.options; }
   [[nodiscard]] const Timing& get_timing() const { return context_.timing; }
   [[nodiscard]] PeerTable& get_peers() { return context_.peers; }
@@ -198,6 +200,7 @@ class Raft {
 
   // election.cc
   void run_election();
+  void campaign_for_confirmation(Follower& follower);
   [[nodiscard]] bool can_campaign() const;
   [[nodiscard]] bool has_live_leader() const;
   [[nodiscard]] bool is_awaiting_recovery_set() const;

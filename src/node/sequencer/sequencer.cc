@@ -259,10 +259,10 @@ DiskState Sequencer::read_disk_state(Nanoseconds now_ns) {
   parts_.ring.release_entries(std::min(applied_index_, disk_.durable_index));
   if (now_ns >= next_timer_ns_) {
     const Nanoseconds write_time_ns = writer_.get_oldest_write_time_ns();
+    disk_.awaits_confirmation =
+        parts_.replica.tasks.confirmation.awaited_index != 0 && parts_.replica.storage.get_statistics().free_bytes == 0;
     // Only a leader can confirm the snapshot that frees this log, and this replica may be the only one that can win.
-    const bool needs_leader = parts_.replica.tasks.confirmation.awaited_index != 0 &&
-                              parts_.replica.storage.get_statistics().free_bytes == 0 &&
-                              (raft_.get_leader_id() == 0 || raft_.is_leader());
+    const bool needs_leader = disk_.awaits_confirmation && !raft_.expects_result_notices();
     disk_.is_stalled = write_time_ns != 0 && now_ns - write_time_ns > config_.disk_stall_timeout_ns && !needs_leader;
     disk_.is_log_full = admission_.is_log_full(0);
   }

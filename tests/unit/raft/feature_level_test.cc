@@ -39,6 +39,28 @@ TEST_F(FeatureLevelTest, EarlierVersionsAreRefusedAndEachIsNamedOnce) {
   EXPECT_TRUE(get_raft().can_serve());
 }
 
+class FullLogLevelTest : public RaftTest {
+ protected:
+  // Returns whether replica 1, whose snapshot awaits a confirmation, campaigns against leader 2 within 2 s.
+  bool run_full_follower(std::uint8_t feature_level, const std::function<Index()>& get_commit_index) {
+    start_replica({.peer_feature_level = feature_level, .entry_count = 20});
+    get_disk().awaits_confirmation = true;
+    advance_time(2 * kSecond, [&] {
+      if (get_term() == 1)
+        send_entries(2, 1, {.previous_id = get_log().get_last_id(), .commit_index = get_commit_index()});
+    });
+    return has_sent(2, PeerMessageType::kVoteRequest);
+  }
+};
+
+TEST_F(FullLogLevelTest, FollowerCampaignsOnlyIfALeaderOfVersion03CannotCommit) {
+  EXPECT_TRUE(run_full_follower(kMinPeerFeatureLevel, [] { return 19; }));
+  EXPECT_FALSE(run_full_follower(kFeatureLevel, [] { return 19; }));
+  EXPECT_FALSE(run_full_follower(kMinPeerFeatureLevel, [] { return 20; }));
+  Index call_count = 0;
+  EXPECT_FALSE(run_full_follower(kMinPeerFeatureLevel, [&] { return ++call_count / 500; }));
+}
+
 using RelayLevelTest = RaftTest;
 
 TEST_F(RelayLevelTest, PeerOfAnEarlierLevelNeitherRelaysNorIsRelayed) {
