@@ -12,6 +12,8 @@ by reasoning only. [The tables](card-tables.md) have their own entry.
 
 ## A full table must not stop a reversal or a capture
 
+These remedies gave wrong answers, and [reserves](card-capacity.md) replaced them.
+
 Every new message needs an outcome record, or its repeat would apply again.
 
 - A reserve alone only delays the problem: one hold can have any number of partial captures.

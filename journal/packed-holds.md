@@ -41,6 +41,8 @@ deadline tree, with one leaf for 16 rows, 0.3.
 
 ## Closing a packed hold while no record is free
 
+Commit 3861daef has this design. [Reserves](card-capacity.md) replaced it.
+
 The first version left a *marker* in the hold's row, indexed in the hold's partition. It had two faults. `get_outcome` has only the origin
 time and the id, so it answered `unknown_message` for an applied capture, and the id's reuse on another hold was applied. And the
 first row of a new batch got `batches_full`. The requirements: no false answer, no second application, and no refused capture or reversal.

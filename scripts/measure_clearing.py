@@ -25,7 +25,7 @@ REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
 CARD_COUNT = 20_000
 SHARED_ROW_COUNT = 2_000_000
 WORKLOAD_SETTINGS = {"warmup_s": 2, "duration_s": 4, "account_count": 200_000}
-CLUSTER_SETTINGS = ["max_card_records=12000000", "max_packed_holds=10000000", "id_retention_s=10", "segment_count=12"]
+CLUSTER_SETTINGS = ["max_card_records=16000000", "max_packed_holds=10000000", "id_retention_s=10", "segment_count=12"]
 
 
 def create_clearing_file(directory: Path, row_count: int) -> Path:

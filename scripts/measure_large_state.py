@@ -44,6 +44,7 @@ class Cluster:
         packed_count = 0 if options.ids == "arbitrary" else options.holds * 103 // 100
         # A run of `flatlog bench` needs its records while those of the previous run remain.
         record_count = options.rate * ID_RETENTION_S * 3 + max(options.holds - packed_count, 0) * 101 // 100
+        record_count += min(packed_count, record_count // 3)  # The reserve for closing the packed holds.
         settings = [
             f"max_accounts={options.accounts + SPARE_ACCOUNT_COUNT}", f"max_packed_holds={packed_count}",
             f"max_card_records={record_count + 1_000_000}", f"id_retention_s={ID_RETENTION_S}", "max_holds=1",

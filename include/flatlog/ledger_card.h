@@ -1,6 +1,7 @@
 // The card commands of ledger version 3, and their byte layouts. See docs/guide/ledger.md.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -19,8 +20,12 @@ using Id = HoldId;
 inline constexpr std::uint32_t kMaxClockLeadS = 60;  // How far origin_time_s may be ahead of log time.
 inline constexpr std::uint32_t kBatchRetentionS = 400 * 24 * 60 * 60;
 inline constexpr std::uint32_t kMaxRowNumber = 1'000'000'000;
-// With packed holds, up to this many of max_card_records are kept for new batches.
-inline constexpr std::uint32_t kMaxBatchReserveCount = 65'536;
+
+// Returns a max_card_records that refuses no message while up to `record_count` outcomes, batches and card holds take
+// records, and up to `other_hold_count` packed holds and holds of version 2 are open.
+constexpr std::uint64_t add_record_reserves(std::uint64_t record_count, std::uint64_t other_hold_count) noexcept {
+  return std::min((record_count + other_hold_count + 5) * 256 / 255, (record_count + 5) * 256 / 191);
+}
 
 inline constexpr unsigned kDerivedIdZeroBits = 40;
 

@@ -19,6 +19,8 @@ namespace flatlog {
 
 inline constexpr std::size_t kMaxPrefetchCommands = 64;
 inline constexpr Nanoseconds kNoDeadline = std::numeric_limits<Nanoseconds>::max();
+// See StateMachine::apply_wall_clock_lag.
+inline constexpr std::int64_t kWallClockLagStepS = 30;
 
 // Numbers a state machine's behavior: its results, its timer work and its snapshot format. The first is 1.
 using StateMachineVersion = std::uint16_t;
@@ -122,7 +124,8 @@ class StateMachine {
   [[nodiscard]] virtual std::optional<Nanoseconds> get_wall_clock_lag() const { return std::nullopt; }
 
   // Called at the entry that states a majority's wall clocks minus log time. The leader appends one when that differs
-  // from get_wall_clock_lag by 30 s. The wall clocks may be wrong, so the value can also fall. Save it in snapshots.
+  // from get_wall_clock_lag by kWallClockLagStepS. The wall clocks may be wrong, so the value can also fall. Save it in
+  // snapshots.
   virtual void apply_wall_clock_lag(Nanoseconds /*lag_ns*/) {}
 
   // Returns the used amount of each capacity, for metrics.

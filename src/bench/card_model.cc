@@ -92,7 +92,6 @@ card::Result CardModel::set_account(const card::EncodedRequest& request) {
 card::Result CardModel::apply_message(const card::EncodedRequest& request, Hold& hold, Index index) {
   const std::int64_t age_s = (time_ns_ / kSecond) - request.origin_time_or_version;
   if (age_s > options_.id_retention_s) return {.code = kIdTooOld};
-  if (-age_s > card::kMaxClockLeadS) return {.code = kIdTooNew};
   const std::uint64_t key = get_dense_key(unscramble_id(request.id));
   const bool is_reversal = (request.flags & card::kReverse) != 0;
   const bool is_known = outcomes_.find_value(key) != nullptr;

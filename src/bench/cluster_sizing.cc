@@ -9,6 +9,7 @@
 #include <numeric>
 
 #include "bench/load_plan.h"
+#include "flatlog/ledger_card.h"
 #include "protocol/entry.h"
 
 namespace flatlog::bench {
@@ -167,7 +168,9 @@ std::uint64_t estimate_card_record_count(const Workload& workload, std::uint64_t
   // A partial capture moves a hold to a record, and so does a full partition.
   const std::uint64_t hold_count = estimate_card_hold_count(workload);
   const std::uint64_t packed_count = std::min(max_packed_holds * 3 / 4, workload.initial_hold_count * 7 / 8);
-  return initial_outcome_count + compute_table_size(outcome_count, kSecond) + hold_count - packed_count;
+  return ledger::card::add_record_reserves(
+      initial_outcome_count + compute_table_size(outcome_count, kSecond) + hold_count - packed_count,
+      std::min(hold_count, max_packed_holds));
 }
 
 std::vector<std::string> size_cluster(const Workload& workload, const ClusterShape& shape, const HostBudget& budget) {

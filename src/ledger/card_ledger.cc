@@ -79,7 +79,7 @@ HoldResult CardLedger::get_hold(const Request& query) const {
 OutcomeResult CardLedger::get_outcome(const Request& query) const {
   if (window_.is_too_old(query.origin_time_s, get_time())) return {.code = kIdTooOld};
   const RowAddress address = table_.find_row(make_outcome_key(query.origin_time_s, query.id));
-  if (address == kNoRow) return {.code = query.origin_time_s < unrecorded_end_s_ ? kIdsFull : kUnknownMessage};
+  if (address == kNoRow) return {.code = kUnknownMessage};
   const auto outcome = table_.get_row<OutcomeRow>(address);
   return {.outcome_code = outcome.get_code(),
           .applied_amount = outcome.applied_amount,
@@ -128,16 +128,9 @@ void CardLedger::expire_rows() {
 }
 
 [[gnu::flatten]] void CardLedger::expire_packed_row(PackedAddress address) {
-  if (packed_.get_key(address).get_kind() != PackedKey::kMarker) {
-    const HoldRow hold = packed_.get_hold(address);
-    packed_.remove_row(address);
-    release_expired_hold(hold);
-  } else if (const std::uint32_t origin_time_s = packed_.get_marker(address).origin_time_s;
-             origin_time_s < std::max(window_.get_start_s(), get_now_s() - settings_.id_retention_s)) {
-    packed_.remove_row(address);
-  } else {
-    packed_.change_row(address, packed_.get_value(address), get_marker_deadline_s(origin_time_s), get_now_s());
-  }
+  const HoldRow hold = packed_.get_hold(address);
+  packed_.remove_row(address);
+  release_expired_hold(hold);
 }
 
 void CardLedger::release_expired_hold(const HoldRow& hold) {
@@ -164,14 +157,12 @@ HoldRecord CardLedger::make_hold_record(const HoldRow& hold) const {
 void CardLedger::save_snapshot(SnapshotView& view, SnapshotOutput& output, const CardTable::SavedLayout& layout,
                                HeldSum& held_sum) const {
   view.read_value(window_).save_snapshot(output);
-  write_integer(output, static_cast<std::uint64_t>(view.read_value(unrecorded_end_s_)));
   table_.save_snapshot(view, output, layout, held_sum);
   packed_.save_snapshot(view, output, held_sum);
 }
 
 void CardLedger::load_snapshot(SnapshotInput& input, HeldSum& held_sum) {
   window_.load_snapshot(input, get_time());
-  unrecorded_end_s_ = static_cast<std::int64_t>(read_integer(input, "unrecorded_end_s", IdWindow::kMaxTimeS + 1));
   table_.load_snapshot(input, settings_.max_card_records, accounts_.get_account_count(), held_sum);
   packed_.load_snapshot(input, get_now_s(), accounts_.get_account_count(), held_sum);
 }

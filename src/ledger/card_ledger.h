@@ -6,6 +6,7 @@
 #include "flatlog/ledger_card.h"
 #include "ledger/account_table.h"
 #include "ledger/card_prefetcher.h"
+#include "ledger/card_reserves.h"
 #include "ledger/card_table.h"
 #include "ledger/hold_table.h"
 #include "ledger/id_window.h"
@@ -17,11 +18,6 @@ namespace flatlog::ledger {
 using ExpiryObserver = std::function<void(const Expiry&)>;
 
 namespace card {
-
-// The records that only a new batch may take, and only if its first row closes a packed hold, whose row is too small.
-constexpr std::size_t count_batch_reserve(std::size_t max_card_records) {
-  return std::min<std::size_t>(max_card_records / 4, kMaxBatchReserveCount);
-}
 
 // The part of the ledger that version 3 adds. The commands are in card_rules.cc, and the queries, timers and snapshots
 // in card_ledger.cc. Stored logs are replayed through both, so any change of a result needs a new version.
@@ -38,11 +34,15 @@ class CardLedger {
         table_(local_settings.max_card_records, tables),
         packed_(local_settings.max_packed_holds, tables) {
     tables.add_value(window_);
-    tables.add_value(unrecorded_end_s_);
   }
 
   // Call after each change of the constructor's `settings`.
-  void apply_settings() { packed_.set_capacity(settings_.max_packed_holds); }
+  void apply_settings() {
+    packed_.set_capacity(settings_.max_packed_holds);
+    // A message adds at most an outcome or a batch, and a hold.
+    ample_unused_count_ =
+        count_reserved_records(Priority::kRequest, settings_.max_card_records, settings_.max_card_records) + 2;
+  }
 
   // Both return 0 unless the bytes are a valid card command or card query, respectively.
   std::size_t apply_command(Index index, Bytes command, ResultBuffer buffer);
@@ -69,14 +69,16 @@ class CardLedger {
   void load_snapshot(SnapshotInput& input, HeldSum& held_sum);
   void clear_state() {
     window_ = {};
-    unrecorded_end_s_ = 0;
     table_.clear_rows();
     packed_.clear_rows();
   }
 
-  // The records that are not free, or 0 in a cluster that sends no card commands.
+  // The records that a request cannot use, or 0 in a cluster that sends no card commands.
   [[nodiscard]] std::size_t get_record_count() const {
-    return table_.get_row_count() == 0 ? 0 : settings_.max_card_records - get_free_count();
+    if (table_.get_row_count() == 0) return 0;
+    const std::size_t capacity = settings_.max_card_records;
+    return std::min(capacity, table_.get_row_count() +
+                                  count_reserved_records(Priority::kRequest, capacity, count_holds_without_record()));
   }
   [[nodiscard]] std::size_t get_packed_count() const { return packed_.get_row_count(); }
   template <typename Visitor>
@@ -130,23 +132,17 @@ class CardLedger {
     HoldRow hold{};
   };
 
-  // How a message is applied although no record is free for its outcome or batch.
-  enum class Remedy : std::uint8_t { kNone, kRecord, kMarker, kUnrecorded };
-
   void apply_set_account(const Request& request, ResultBuffer buffer);
   void apply_message(const Request& request, Index index, ResultBuffer buffer);
   Decision apply_online_message(Message& message);
-  Decision apply_outcome_repeat(Message& message, RowAddress address);
-  Decision apply_marker_repeat(Message& message, PackedAddress address);
-  Decision apply_repeat(Message& message, ResultCode& code, Amount applied_amount, Index original_index);
+  Decision apply_repeat(Message& message, RowAddress address);
   ResultCode undo_message(Message& message, Amount applied_amount);
   Decision apply_batch_row(Message& message);
-  Decision book_message(Message& message, bool needs_record);
-  [[nodiscard]] Remedy find_remedy(const Message& message, const Effect& effect) const;
+  [[nodiscard]] bool has_space(const Message& message, const Effect& effect, std::size_t new_record_count) const;
+  void apply_effect(Message& message, const Effect& effect);
   [[nodiscard]] Effect evaluate_message(const Message& message) const;
   [[nodiscard]] ResultCode check_parties(const Message& message) const;
   [[nodiscard]] HoldRow compute_hold(const Message& message, Amount applied_amount) const;
-  [[nodiscard]] bool has_hold_record(const NamedHold& hold, std::size_t new_record_count) const;
   [[nodiscard]] bool can_pack_hold(const NamedHold& hold, const HoldRow& row) const;
   void store_hold(NamedHold& hold, const HoldRow& row);
   void write_result(const Decision& decision, AccountSlot slot, Amount hold_remaining, ResultBuffer buffer) const;
@@ -171,30 +167,17 @@ class CardLedger {
   [[nodiscard]] bool may_remove_first_outcome() const {
     return table_.get_outcome_count() != 0 && window_.may_remove_outcome(table_.get_first_origin_time_s(), get_time());
   }
-  // Returns CardTable::kNoDeadlineS if there is no hold, batch or marker.
+  // Returns CardTable::kNoDeadlineS if there is no hold or batch.
   [[nodiscard]] std::int64_t get_earliest_deadline_s() const {
     const std::int64_t deadline_s = table_.get_earliest_deadline_s();
     return packed_.get_row_count() == 0 ? deadline_s : std::min(deadline_s, packed_.get_earliest_deadline_s());
   }
-  // The time at which the window passes `origin_time_s`, or an earlier one at which the marker is renewed.
-  [[nodiscard]] std::uint32_t get_marker_deadline_s(std::uint32_t origin_time_s) const {
-    return static_cast<std::uint32_t>(
-        std::min(origin_time_s + settings_.id_retention_s + 1, packed_.get_max_deadline_s(get_now_s())));
-  }
   [[nodiscard]] bool is_overdue(const NamedHold& hold) const {
     return hold.is_card_hold() && hold.row.deadline_s <= get_now_s();
   }
-  [[nodiscard]] std::size_t get_unused_count() const { return settings_.max_card_records - table_.get_row_count(); }
-  // One unused record is withheld for each open version 2 hold, so that a capture of it has a record for its outcome.
-  [[nodiscard]] std::size_t get_version_2_reserve_count() const {
-    return std::min(version_2_holds_.get_open_holds().size(), settings_.max_card_records / 2);
+  [[nodiscard]] std::size_t count_holds_without_record() const {
+    return packed_.get_row_count() + version_2_holds_.get_open_holds().size();
   }
-  [[nodiscard]] std::size_t get_free_count() const {
-    const std::size_t withheld_count =
-        get_version_2_reserve_count() + (packed_.is_enabled() ? count_batch_reserve(settings_.max_card_records) : 0);
-    return get_unused_count() - std::min(get_unused_count(), withheld_count);
-  }
-  [[nodiscard]] std::size_t get_reserve_count() const { return (settings_.max_card_records + 255) / 256; }
 
   const Settings& settings_;
   const Nanoseconds& now_ns_;
@@ -204,7 +187,7 @@ class CardLedger {
   CardTable table_;
   PackedTable packed_;
   IdWindow window_;
-  std::int64_t unrecorded_end_s_ = 0;  // Above the origin time of every message that was applied without an outcome.
+  std::size_t ample_unused_count_ = 0;  // With this many unused records, every message has space.
   mutable CardPrefetcher prefetcher_;
 };
 

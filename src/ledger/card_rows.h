@@ -5,6 +5,7 @@
 
 #include "flatlog/ledger_card.h"
 #include "ledger/account_table.h"
+#include "ledger/fingerprint.h"
 
 namespace flatlog::ledger::card {
 
@@ -24,8 +25,12 @@ struct CardKey {
 
 constexpr CardKey make_hold_key(AccountSlot account_slot, Id hold_id) { return {hold_id, account_slot}; }
 constexpr CardKey make_batch_key(Id row_id) { return {make_row_id(row_id, 0), kBatchTag}; }
+// An outcome has no room for both an id and a fingerprint, so its key has 88 bits of id. Those are all of a derived id.
+// Any other is folded, in a way that keeps two ids apart unless both their low 40 and their high 88 bits differ.
 constexpr CardKey make_outcome_key(std::uint32_t origin_time_s, Id id) {
-  return {id, std::uint64_t{origin_time_s} << 32 | kOutcomeTag};
+  const std::uint64_t low_bits = id.low & Fingerprint::kLowMask;
+  return {{(id.low ^ low_bits * 0xbf58476d1ce4e5b9) & ~Fingerprint::kLowMask, id.high ^ low_bits * 0x9e3779b97f4a7c15},
+          std::uint64_t{origin_time_s} << 32 | kOutcomeTag};
 }
 
 struct CardRow {
@@ -38,7 +43,8 @@ struct CardRow {
   [[nodiscard]] bool is_hold() const { return tag < kBatchTag; }
   [[nodiscard]] CardKey get_key() const {
     if (is_hold()) return make_hold_key(tag, id);
-    return tag >= kOutcomeTag ? make_outcome_key(time_s, id) : make_batch_key(id);
+    return tag >= kOutcomeTag ? make_outcome_key(time_s, {id.low & ~Fingerprint::kLowMask, id.high})
+                              : make_batch_key(id);
   }
 };
 static_assert(sizeof(CardRow) == 40);
@@ -61,14 +67,14 @@ struct BatchRow {
   [[nodiscard]] std::uint32_t get_declined_count() const { return tag & kTagPayloadMask; }
 };
 
-// The fingerprint is split between the high bits of `index_word` and the tag, whose low bits are the code.
+// The fingerprint's low part is in the low bits of `id`, which is the key's. Its high part is split between the high
+// bits of `index_word` and the tag, whose low bits are the code.
 struct OutcomeRow {
   static constexpr unsigned kIndexBits = 52;  // For 100 years of 1,400,000 entries/s.
   static constexpr unsigned kCodeBits = 5;
-  static constexpr unsigned kFingerprintBits = (64 - kIndexBits) + (30 - kCodeBits);
   static constexpr Index kMaxOriginalIndex = (Index{1} << kIndexBits) - 1;
   static constexpr std::uint32_t kCodeMask = (1U << kCodeBits) - 1;
-  static_assert(kResultCodeCount <= kCodeMask + 1);
+  static_assert(kResultCodeCount <= kCodeMask + 1 && Fingerprint::kHighBits == (64 - kIndexBits) + (30 - kCodeBits));
 
   Id id;
   Amount applied_amount;
@@ -76,18 +82,21 @@ struct OutcomeRow {
   std::uint32_t tag;
   std::uint32_t origin_time_s;
 
-  // Precondition: `fingerprint` has kFingerprintBits bits.
-  static OutcomeRow create_row(std::uint32_t origin_time_s, Id id, std::uint64_t fingerprint, ResultCode code,
+  static OutcomeRow create_row(const CardKey& key, const Fingerprint& fingerprint, ResultCode code,
                                Amount applied_amount, Index index) {
-    const auto high_bits = static_cast<std::uint32_t>(fingerprint >> (64 - kIndexBits));
-    return {id, applied_amount, fingerprint << kIndexBits | (index & kMaxOriginalIndex),
-            kOutcomeTag | high_bits << kCodeBits | static_cast<unsigned>(code), origin_time_s};
+    const auto high_bits = static_cast<std::uint32_t>(fingerprint.high >> (64 - kIndexBits));
+    return {{key.id.low | fingerprint.low, key.id.high},
+            applied_amount,
+            fingerprint.high << kIndexBits | (index & kMaxOriginalIndex),
+            kOutcomeTag | high_bits << kCodeBits | static_cast<unsigned>(code),
+            static_cast<std::uint32_t>(key.qualifier >> 32)};
   }
 
   [[nodiscard]] Index get_index() const { return index_word & kMaxOriginalIndex; }
   [[nodiscard]] ResultCode get_code() const { return static_cast<ResultCode>(tag & kCodeMask); }
-  [[nodiscard]] std::uint64_t get_fingerprint() const {
-    return std::uint64_t{(tag & kTagPayloadMask) >> kCodeBits} << (64 - kIndexBits) | index_word >> kIndexBits;
+  [[nodiscard]] Fingerprint get_fingerprint() const {
+    return {id.low & Fingerprint::kLowMask,
+            std::uint64_t{(tag & kTagPayloadMask) >> kCodeBits} << (64 - kIndexBits) | index_word >> kIndexBits};
   }
   void set_code(ResultCode code) { tag = (tag & ~kCodeMask) | static_cast<unsigned>(code); }
 };

@@ -3,7 +3,6 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
-#include "base/checksum.h"
 #include "ledger/card_ledger.h"
 #include "ledger/card_request.h"
 
@@ -11,24 +10,6 @@ namespace flatlog::ledger::card {
 namespace {
 
 using enum ResultCode;
-
-// It is stored in snapshots, so it has no key. A collision applies nothing twice and breaks no invariant.
-std::uint64_t compute_fingerprint(const Request& request) {
-  const std::array<std::uint64_t, 6> fields{static_cast<std::uint64_t>(request.operation) << 16 | request.currency,
-                                            request.account_id,
-                                            request.counterparty_id,
-                                            request.hold_id.low,
-                                            request.hold_id.high,
-                                            request.amount};
-  return compute_checksum(view_bytes(fields)) >> (64 - OutcomeRow::kFingerprintBits);
-}
-
-Marker make_marker(const PackedKey& hold_key, const Request& request) {
-  return {.id_hash = compute_checksum(view_bytes(request.id)) & make_bit_mask(Marker::kIdHashBits),
-          .origin_time_s = request.origin_time_s,
-          .partition = hold_key.partition,
-          .fingerprint = compute_fingerprint(request) & make_bit_mask(Marker::kFingerprintBits)};
-}
 
 bool is_request_for_funds(const Request& request) {
   return request.operation != Operation::kAdjust && !request.has_flag(kForce);
@@ -89,84 +70,46 @@ void CardLedger::apply_message(const Request& request, Index index, ResultBuffer
   if (!message.hold.is_open() && !request.has_flag(kReverse)) find_version_2_hold(message.hold);
 
   const bool hold_was_open = message.hold.is_open();
-  const bool is_row = request.has_flag(kBatch);
-  Decision result;
-  if (is_row ? request.origin_time_s < get_now_s() - kBatchRetentionS
-             : window_.is_too_old(request.origin_time_s, get_time())) {
-    result.code = kIdTooOld;
-  } else if (is_row && window_.is_too_new(request.origin_time_s, get_time())) {
-    result.code = kIdTooNew;
-  } else {
-    result = is_row ? apply_batch_row(message) : apply_online_message(message);
-  }
+  Decision result = request.has_flag(kBatch) ? apply_batch_row(message) : apply_online_message(message);
   if (hold_was_open) result.flags |= kHoldWasOpen;
   write_result(result, slot, message.hold.row.remaining, buffer);
 }
 
 CardLedger::Decision CardLedger::apply_online_message(Message& message) {
   const Request& request = message.request;
-  const RowAddress address = table_.find_row(make_outcome_key(request.origin_time_s, request.id));
-  if (address != kNoRow) return apply_outcome_repeat(message, address);
-  if (packed_.has_markers()) [[unlikely]] {
-    const PackedAddress marker_address = packed_.find_marker(make_marker(message.hold.packed_key, request));
-    if (marker_address != kNoPackedRow) return apply_marker_repeat(message, marker_address);
-  }
+  if (window_.is_too_old(request.origin_time_s, get_time())) return {.code = kIdTooOld};
+  const CardKey key = make_outcome_key(request.origin_time_s, request.id);
+  if (const RowAddress address = table_.find_row(key); address != kNoRow) return apply_repeat(message, address);
   // Only now, because the message may have been applied before the wall clocks stepped back.
   if (window_.is_too_new(request.origin_time_s, get_time())) return {.code = kIdTooNew};
 
   const bool is_reversal = request.has_flag(kReverse);
-  if (is_reversal ? get_free_count() == 0 : is_request_for_funds(request) && get_free_count() <= get_reserve_count()) {
-    return {.code = kIdsFull};
-  }
-  const Decision result = is_reversal ? Decision{.original_index = message.index} : book_message(message, true);
-  if (result.original_index != 0) {
-    CHECK_NE(get_unused_count(), 0U);
-    table_.add_outcome(OutcomeRow::create_row(request.origin_time_s, request.id, compute_fingerprint(request),
-                                              is_reversal ? kReversed : result.code, result.applied_amount,
-                                              message.index));
-  }
-  return result;
+  const Effect effect = is_reversal ? Effect{.code = kReversed} : evaluate_message(message);
+  if (!has_space(message, effect, 1)) return {.code = kIdsFull};
+  apply_effect(message, effect);
+  table_.add_outcome(OutcomeRow::create_row(key, compute_fingerprint(request, message.index), effect.code,
+                                            effect.applied_amount, message.index));
+  return {.code = is_reversal ? kOk : effect.code,
+          .applied_amount = effect.applied_amount,
+          .original_index = message.index};
 }
 
-CardLedger::Decision CardLedger::apply_outcome_repeat(Message& message, RowAddress address) {
+// Applies a message whose id has the outcome at `address`.
+[[gnu::noinline]] CardLedger::Decision CardLedger::apply_repeat(Message& message, RowAddress address) {
   auto outcome = table_.get_row<OutcomeRow>(address);
-  if (outcome.get_fingerprint() != compute_fingerprint(message.request)) return {.code = kIdConflict};
-  ResultCode code = outcome.get_code();
-  const Decision result = apply_repeat(message, code, outcome.applied_amount, outcome.get_index());
-  if (code != outcome.get_code()) {
-    outcome.set_code(code);
-    table_.replace_outcome(address, outcome);
-  }
-  return result;
-}
-
-CardLedger::Decision CardLedger::apply_marker_repeat(Message& message, PackedAddress address) {
-  const Request& request = message.request;
-  Marker marker = packed_.get_marker(address);
-  const Marker expected = make_marker(message.hold.packed_key, request);
-  // Only a forced post or an adjust leaves a marker. Such a post applies its whole amount.
-  if (marker.fingerprint != expected.fingerprint || marker.partition != expected.partition ||
-      request.operation == Operation::kHold) {
+  if (outcome.get_fingerprint() != compute_fingerprint(message.request, outcome.get_index())) {
     return {.code = kIdConflict};
   }
-  ResultCode code = marker.is_reversed ? kReversed : kOk;
-  const Decision result = apply_repeat(message, code, request.operation == Operation::kPost ? request.amount : 0, 0);
-  marker.is_reversed = code == kReversed;
-  packed_.change_row(address, marker.encode_value(), packed_.get_deadline_s(address), get_now_s());
-  return result;
-}
-
-// Applies a message whose original has the given outcome. A reversal changes `code`.
-CardLedger::Decision CardLedger::apply_repeat(Message& message, ResultCode& code, Amount applied_amount,
-                                              Index original_index) {
-  Decision result{.flags = kIsRepeat, .applied_amount = applied_amount, .original_index = original_index};
+  const ResultCode code = outcome.get_code();
+  Decision result{.flags = kIsRepeat, .applied_amount = outcome.applied_amount, .original_index = outcome.get_index()};
   if (!message.request.has_flag(kReverse)) {
     result.code = code;
     if (code != kOk) result.applied_amount = 0;
   } else if (code != kReversed) {
-    const ResultCode undo_code = code == kOk ? undo_message(message, applied_amount) : kOk;
+    const ResultCode undo_code = code == kOk ? undo_message(message, outcome.applied_amount) : kOk;
     if (undo_code != kOk) return {.code = undo_code};
-    code = kReversed;
+    outcome.set_code(kReversed);
+    table_.replace_outcome(address, outcome);
     result.flags = 0;
   }
   return result;
@@ -184,9 +127,12 @@ ResultCode CardLedger::undo_message(Message& message, Amount applied_amount) {
   const Account& account = accounts_.get_account(message.account_slot);
   const Account& counterparty = accounts_.get_account(message.counterparty_slot);
   if (!message.request.has_flag(kForce)) {
-    // A fingerprint can collide, so the original may have had other parties.
+    // Without force, a reversal debits only an account that an unforced post could debit.
     if (account.currency != counterparty.currency && account.currency != 0 && counterparty.currency != 0) {
       return kCurrencyMismatch;
+    }
+    if (counterparty.status != AccountStatus::kActive) {
+      return counterparty.status == AccountStatus::kClosed ? kAccountClosed : kAccountFrozen;
     }
     // Otherwise an authorizer could spend the amount from the counterparty, and then take it back too, without limit.
     if (applied_amount > counterparty.get_funds()) return kInsufficientFunds;
@@ -200,78 +146,66 @@ ResultCode CardLedger::undo_message(Message& message, Amount applied_amount) {
 
 CardLedger::Decision CardLedger::apply_batch_row(Message& message) {
   const Request& request = message.request;
+  if (request.origin_time_s < get_now_s() - kBatchRetentionS) return {.code = kIdTooOld};
   const CardKey key = make_batch_key(request.id);
   const RowAddress address = table_.find_row(key);
   auto batch = address == kNoRow ? BatchRow{make_row_id(request.id, 1)} : table_.get_row<BatchRow>(address);
   if (request.id.low < batch.next_row_id.low) return {.code = kRowProcessed, .flags = kIsRepeat};
+  if (window_.is_too_new(request.origin_time_s, get_time())) return {.code = kIdTooNew};
   if (request.id.low > batch.next_row_id.low) return {.code = kRowOutOfOrder};
 
-  const Decision result = book_message(message, address == kNoRow);
-  if (result.original_index == 0) return result;
+  const Effect effect = evaluate_message(message);
+  if (!has_space(message, effect, address == kNoRow ? 1 : 0)) {
+    return {.code = address == kNoRow ? kBatchesFull : kHoldsFull};
+  }
+  apply_effect(message, effect);
   ++batch.next_row_id.low;
-  Amount& sum = result.code == kOk ? batch.applied_sum : batch.declined_sum;
+  Amount& sum = effect.code == kOk ? batch.applied_sum : batch.declined_sum;
   sum = add_saturated(sum, request.amount);
-  batch.tag += result.code == kOk ? 0 : 1;
+  batch.tag += effect.code == kOk ? 0 : 1;
   batch.deadline_s = std::max(batch.deadline_s, make_deadline_s(request.origin_time_s * kSecond, kBatchRetentionS + 1));
-  CHECK(address != kNoRow || get_unused_count() != 0);
   table_.store_timed_row(table_.find_row(key), batch);  // Closing the hold may have moved the batch.
-  return result;
+  return {.code = effect.code, .applied_amount = effect.applied_amount, .original_index = message.index};
 }
 
-// Evaluates and applies a new message. If the result has an original_index, the caller must record it, and a record is
-// unused if `needs_record`.
-CardLedger::Decision CardLedger::book_message(Message& message, bool needs_record) {
-  const Request& request = message.request;
-  const bool may_lower_hold = request.operation != Operation::kHold && message.hold.is_open();
-  const std::size_t unusable_count = may_lower_hold || request.has_flag(kBatch) ? 0 : get_reserve_count() / 2;
-  const bool lacks_record = needs_record && get_free_count() <= unusable_count;
-  const std::size_t new_record_count = needs_record && !lacks_record ? 1 : 0;
-  Effect effect = evaluate_message(message);
-  if (effect.hold.remaining != 0 && !can_pack_hold(message.hold, effect.hold) &&
-      !has_hold_record(message.hold, new_record_count)) [[unlikely]] {
-    effect.hold.remaining = 0;
-    if (request.operation != Operation::kPost) effect = {.code = kHoldsFull};
+// Whether the table has space for `effect`, and for `new_record_count` outcomes or batches.
+bool CardLedger::has_space(const Message& message, const Effect& effect, std::size_t new_record_count) const {
+  const std::size_t unused_count = settings_.max_card_records - table_.get_row_count();
+  if (unused_count >= ample_unused_count_) [[likely]] {
+    return true;
   }
-  Decision result{.code = effect.code, .original_index = effect.code == kHoldsFull ? 0 : message.index};
-  Remedy remedy = Remedy::kRecord;
-  if (lacks_record) [[unlikely]] {
-    if (request.operation == Operation::kPost) effect.hold.remaining = 0;
-    remedy = find_remedy(message, effect);
-    if (remedy == Remedy::kNone) return {.code = request.has_flag(kBatch) ? kBatchesFull : kIdsFull};
+  const NamedHold& hold = message.hold;
+  const Amount remaining = effect.code == kOk ? effect.hold.remaining : hold.row.remaining;
+  const bool opens_hold = !hold.is_open() && remaining != 0;
+  const bool closes_hold = effect.code == kOk && hold.is_open() && remaining == 0;
+  std::size_t row_count = table_.get_row_count() + new_record_count;
+  std::size_t hold_count = count_holds_without_record();
+  if (effect.code == kOk) {
+    if (hold.is_open()) --(hold.has_record() ? row_count : hold_count);
+    if (remaining != 0) ++(can_pack_hold(hold, effect.hold) ? hold_count : row_count);
   }
-  if (effect.code != kOk) return result;
+  if (row_count <= table_.get_row_count() && !opens_hold) return true;
+
+  Priority priority = Priority::kAdvice;
+  if (message.request.has_flag(kBatch) && new_record_count != 0 && !opens_hold) {
+    priority = Priority::kNewBatch;
+  } else if (closes_hold) {
+    priority = Priority::kClose;
+  } else if (remaining < hold.row.remaining || effect.code == kReversed) {
+    priority = Priority::kReduction;
+  } else if (opens_hold || is_request_for_funds(message.request)) {
+    priority = Priority::kRequest;
+  }
+  return row_count + count_reserved_records(priority, settings_.max_card_records, hold_count) <=
+         settings_.max_card_records;
+}
+
+void CardLedger::apply_effect(Message& message, const Effect& effect) {
+  if (effect.code != kOk) return;
   store_hold(message.hold, effect.hold);
-  if (remedy != Remedy::kRecord) [[unlikely]] {
-    result.original_index = 0;
-    unrecorded_end_s_ = std::max(unrecorded_end_s_, std::int64_t{request.origin_time_s} + 1);
-    if (remedy == Remedy::kMarker) {
-      const Marker marker = make_marker(message.hold.packed_key, request);
-      packed_.add_row(marker.encode_key(), marker.encode_value(), get_marker_deadline_s(request.origin_time_s),
-                      get_now_s());
-    }
-  }
-  if (request.operation == Operation::kPost) {
+  if (message.request.operation == Operation::kPost) {
     accounts_.move_funds(message.account_slot, message.counterparty_slot, effect.applied_amount);
   }
-  result.applied_amount = effect.applied_amount;
-  return result;
-}
-
-// A message that lowers an open hold still applies. It takes the hold's row, or is safe to apply twice.
-CardLedger::Remedy CardLedger::find_remedy(const Message& message, const Effect& effect) const {
-  const Request& request = message.request;
-  if (effect.code != kOk) return Remedy::kNone;
-  if (request.operation != Operation::kHold && message.hold.is_open() && effect.hold.remaining == 0) {
-    if (!message.hold.is_packed()) {
-      if (has_hold_record(message.hold, 0)) return Remedy::kRecord;
-    } else if (!request.has_flag(kBatch)) {
-      return Remedy::kMarker;
-    } else if (get_unused_count() > get_version_2_reserve_count()) {
-      return Remedy::kRecord;
-    }
-  }
-  // With force, the repeat of an unrecorded adjust could raise the hold or open it again.
-  return request.operation == Operation::kAdjust && request.flags == 0 ? Remedy::kUnrecorded : Remedy::kNone;
 }
 
 CardLedger::Effect CardLedger::evaluate_message(const Message& message) const {
@@ -330,15 +264,6 @@ HoldRow CardLedger::compute_hold(const Message& message, Amount amount) const {
     hold.deadline_s = std::max(hold.deadline_s, make_deadline_s(now_ns_, request.timeout_s));
   }
   return hold;
-}
-
-// Whether `hold` has a record, or can get one after `new_record_count` others. A version 2 hold may take any unused
-// one.
-bool CardLedger::has_hold_record(const NamedHold& hold, std::size_t new_record_count) const {
-  if (hold.has_record()) return true;
-  if (hold.is_packed()) return get_free_count() > new_record_count + get_reserve_count() / 2;
-  if (hold.is_open()) return get_unused_count() > new_record_count;
-  return get_free_count() > new_record_count + get_reserve_count();
 }
 
 // Whether `hold` is packed after it has changed to `row`. An open hold that is not packed never becomes so.

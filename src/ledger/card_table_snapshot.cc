@@ -1,4 +1,4 @@
-// The snapshot format of CardTable. docs/guide/ledger.md specifies it.
+// The snapshot format of CardTable. docs/internals/ledger-tables.md specifies it.
 #include <fmt/core.h>
 
 #include "ledger/card_table.h"
@@ -35,13 +35,14 @@ CardRow decode_timed_row(const Row<6>& cells, std::size_t account_count) {
 CardRow decode_outcome(const Row<7>& cells) {
   const auto& [id_low, id_high, origin_time_s, fingerprint, code, applied_amount, index] = cells;
   check_maximum("origin_time_s", origin_time_s, kMaxTimeS);
-  check_maximum("fingerprint", fingerprint, (std::uint64_t{1} << OutcomeRow::kFingerprintBits) - 1);
+  check_maximum("fingerprint", fingerprint, (std::uint64_t{1} << Fingerprint::kHighBits) - 1);
   check_maximum("code", code, kResultCodeCount - 1);
   check_maximum("applied_amount", applied_amount, kMaxBalance);
   check_maximum("original_index", index, OutcomeRow::kMaxOriginalIndex);
-  return convert_row<CardRow>(OutcomeRow::create_row(static_cast<std::uint32_t>(origin_time_s), {id_low, id_high},
-                                                     fingerprint, static_cast<ResultCode>(code), applied_amount,
-                                                     index));
+  const CardKey key =
+      make_outcome_key(static_cast<std::uint32_t>(origin_time_s), {id_low & ~Fingerprint::kLowMask, id_high});
+  return convert_row<CardRow>(OutcomeRow::create_row(key, {id_low & Fingerprint::kLowMask, fingerprint},
+                                                     static_cast<ResultCode>(code), applied_amount, index));
 }
 
 }  // namespace
@@ -72,7 +73,7 @@ void CardTable::save_snapshot(SnapshotView& view, SnapshotOutput& output, const 
   write_rows<7>(output, layout.outcomes.row_count, [&](std::size_t offset) {
     const auto row = convert_row<OutcomeRow>(layout.outcomes.read_row(scanner, offset));
     const auto code = static_cast<unsigned>(row.get_code());
-    return Row<7>{row.id.low, row.id.high,        row.origin_time_s, row.get_fingerprint(),
+    return Row<7>{row.id.low, row.id.high,        row.origin_time_s, row.get_fingerprint().high,
                   code,       row.applied_amount, row.get_index()};
   });
 }

@@ -1,4 +1,4 @@
-// The snapshot formats of HoldTable. docs/guide/ledger.md specifies them.
+// The snapshot formats of HoldTable. docs/internals/ledger-tables.md specifies them.
 #include <fmt/core.h>
 
 #include <atomic>

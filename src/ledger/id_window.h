@@ -22,7 +22,6 @@ class IdWindow {
   };
 
   void advance_time(const Time& time) { start_s_ = std::max(start_s_, time.now_s - time.retention_s); }
-  [[nodiscard]] std::int64_t get_start_s() const { return start_s_; }
   [[nodiscard]] std::int64_t get_lag_s() const { return lag_s_; }
   void set_lag_s(std::int64_t lag_s) { lag_s_ = lag_s; }
 
@@ -42,7 +41,7 @@ class IdWindow {
   // Returns the log time at which may_remove_outcome can become true, or one in the past.
   [[nodiscard]] std::int64_t get_removal_time_s(std::int64_t origin_time_s, const Time& time) const {
     if (is_too_new(origin_time_s, time)) return 0;
-    return origin_time_s + time.retention_s + 1 - (origin_time_s > time.now_s + kMaxClockLeadS ? lag_s_ : 0);
+    return origin_time_s + time.retention_s + 1 - (origin_time_s > time.now_s + kMaxClockLeadS ? get_min_lag_s() : 0);
   }
   void record_removal(std::int64_t origin_time_s, const Time& time) {
     if (origin_time_s >= start_s_ && !is_forgotten(origin_time_s)) [[unlikely]]
@@ -60,8 +59,11 @@ class IdWindow {
     std::int64_t last_s = 0;
   };
 
+  // The logged lag can be too high, which must not shorten the retention.
+  [[nodiscard]] std::int64_t get_min_lag_s() const { return std::max<std::int64_t>(lag_s_ - kWallClockLagStepS, 0); }
   [[nodiscard]] bool is_between_windows(std::int64_t origin_time_s, const Time& time) const {
-    return origin_time_s > time.now_s + kMaxClockLeadS && origin_time_s < time.now_s + lag_s_ - time.retention_s;
+    return origin_time_s > time.now_s + kMaxClockLeadS &&
+           origin_time_s < time.now_s + get_min_lag_s() - time.retention_s;
   }
   [[nodiscard]] bool is_forgotten(std::int64_t origin_time_s) const;
   void add_range(std::int64_t origin_time_s, const Time& time);

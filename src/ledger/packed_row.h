@@ -1,4 +1,4 @@
-// The keys and the 20-byte rows of a PackedTable. docs/guide/ledger.md#packed-holds specifies the packed id and the
+// The keys and the 20-byte rows of a PackedTable. docs/internals/ledger-tables.md specifies the packed id and the
 // partition.
 #pragma once
 
@@ -19,7 +19,7 @@ constexpr std::uint64_t make_bit_mask(unsigned bit_count) { return (std::uint64_
 
 // A packed id has 93 bits: a kind from bit 88 on, and a value. Its low 16 bits follow from the partition.
 struct PackedKey {
-  enum Kind : std::uint8_t { kNone = 0, kDerived = 1, kSmall = 2, kMarker = 8, kTimeOrdered = 16 };
+  enum Kind : std::uint8_t { kNone = 0, kDerived = 1, kSmall = 2, kTimeOrdered = 16 };
   static constexpr unsigned kValueBits = 88;
   static constexpr unsigned kHighIdBits = 13;
   static constexpr unsigned kHighBits = kHighIdBits + 31;
@@ -100,45 +100,7 @@ struct PackedKey {
   }
 };
 
-// What remains of the outcome of a message that closed a packed hold while no record was free. It takes the hold's row.
-struct Marker {
-  static constexpr unsigned kIdHashBits = 56;
-  static constexpr unsigned kFingerprintBits = 15;
-
-  std::uint64_t id_hash = 0;
-  std::uint32_t origin_time_s = 0;
-  std::uint32_t link = 0;  // 1 + the address of the next marker in its hash chain, or 0. It is not saved.
-  std::size_t partition = 0;
-  std::uint64_t fingerprint = 0;
-  bool is_reversed = false;
-
-  static Marker decode_fields(const PackedKey& key, std::uint64_t value) {
-    return {.id_hash = value >> kValueIdShift << kKeyIdBits | std::uint64_t{key.get_account_slot()} << kLowIdBits |
-                       (key.high & make_bit_mask(kLowIdBits)),
-            .origin_time_s = static_cast<std::uint32_t>(key.low),
-            .link = static_cast<std::uint32_t>(key.low >> 32),
-            .partition = key.partition,
-            .fingerprint = value >> 1 & make_bit_mask(kFingerprintBits),
-            .is_reversed = (value & 1) != 0};
-  }
-  [[nodiscard]] PackedKey encode_key() const {
-    return {.low = std::uint64_t{link} << 32 | origin_time_s,
-            .high = (id_hash & make_bit_mask(kKeyIdBits)) >> kLowIdBits << PackedKey::kHighIdBits | 1 << kLowIdBits |
-                    (id_hash & make_bit_mask(kLowIdBits)),
-            .partition = partition};
-  }
-  [[nodiscard]] std::uint64_t encode_value() const {
-    return id_hash >> kKeyIdBits << kValueIdShift | fingerprint << 1 | (is_reversed ? 1 : 0);
-  }
-
- private:
-  static constexpr unsigned kLowIdBits = 11;  // Those below the bit that makes the key's kind kMarker.
-  static constexpr unsigned kKeyIdBits = kLowIdBits + PackedKey::kHighBits - PackedKey::kHighIdBits;
-  static constexpr unsigned kValueIdShift = kFingerprintBits + 1;
-  static_assert(kIdHashBits - kKeyIdBits + kValueIdShift == kPackedAmountBits);
-};
-
-// A hold, a marker or a free row. A free row is 0 except for its link, so zero-filled memory is a free list in the
+// A hold or a free row. A free row is 0 except for its link, so zero-filled memory is a free list in the
 // order of the positions.
 class [[gnu::packed, gnu::aligned(4)]] PackedRow {
  public:

@@ -19,7 +19,7 @@ namespace card {
 using PackedAddress = std::size_t;
 inline constexpr PackedAddress kNoPackedRow = std::numeric_limits<PackedAddress>::max();
 
-// The open holds that fit a PackedRow, and the markers that replace some of them, in 24 bytes each. The key selects
+// The open holds that fit a PackedRow, in 24 bytes each. The key selects
 // one of 65,536 partitions, which saves 16 bits in the row and 16 in the index. Rows never move: each partition has a
 // LIFO list of its free rows. journal/packed-holds.md has the design.
 class PackedTable {
@@ -33,7 +33,6 @@ class PackedTable {
   void set_capacity(std::size_t capacity);
   [[nodiscard]] bool is_enabled() const { return position_limit_ != 0; }
   [[nodiscard]] std::size_t get_row_count() const { return row_count_; }
-  [[nodiscard]] bool has_markers() const { return marker_count_ != 0; }
 
   [[nodiscard]] PackedKey get_key(PackedAddress address) const {
     return rows_[address].get_key(get_partition(address));
@@ -50,7 +49,7 @@ class PackedTable {
   template <typename Visitor>
   void visit_holds(Visitor visitor) const {
     for (PackedAddress address = 0; address < layer_count_ * kLayerRowCount; ++address) {
-      if (!rows_[address].is_free() && get_key(address).get_kind() != PackedKey::kMarker) visitor(get_hold(address));
+      if (!rows_[address].is_free()) visitor(get_hold(address));
     }
   }
 
@@ -64,13 +63,6 @@ class PackedTable {
              (key.get_kind() != PackedKey::kTimeOrdered || key.can_restore_id(id, get_deadline_s(address)));
     });
     return entry == Index::kNotFound ? kNoPackedRow : make_address(key.partition, index.get_value(entry));
-  }
-
-  // Returns the marker, in any partition, that has the id_hash and origin_time_s of `marker`, or kNoPackedRow.
-  // Precondition: is_enabled().
-  [[nodiscard]] PackedAddress find_marker(const Marker& marker) const;
-  [[nodiscard]] Marker get_marker(PackedAddress address) const {
-    return Marker::decode_fields(get_key(address), get_value(address));
   }
 
   [[nodiscard]] bool has_free_row(std::size_t partition) const { return first_free_[partition] < position_limit_; }
@@ -151,10 +143,6 @@ class PackedTable {
   [[nodiscard]] std::uint32_t find_group_deadline(std::size_t group) const;
   void update_group_deadline(PackedAddress address, std::int64_t old_deadline_s, std::int64_t new_deadline_s);
   void prefetch_earliest_groups(const AccountTable& accounts);
-  [[nodiscard]] std::uint32_t& get_chain_head(const Marker& marker) const;
-  void store_link(PackedAddress address, std::uint32_t link);
-  void link_marker(PackedAddress address);  // Thread-safe for different addresses.
-  void unlink_marker(PackedAddress address);
 
   void load_rows(SnapshotInput& input, std::size_t account_count, HeldSum& held_sum);
   void index_partitions(std::size_t begin_partition, std::size_t end_partition);
@@ -162,16 +150,14 @@ class PackedTable {
 
   std::size_t partition_bucket_count_;
   RowArray<PackedRow> rows_;
-  Table<RowPosition> first_free_;         // By partition. A list ends at a position from which on no row was ever used.
-  std::span<Index::BucketType> buckets_;  // Of the holds.
-  std::span<std::uint32_t> chain_heads_;  // Of the markers, as Marker::link.
+  Table<RowPosition> first_free_;  // By partition. A list ends at a position from which on no row was ever used.
+  std::span<Index::BucketType> buckets_;
   BasicDeadlineTree<std::uint32_t> deadlines_;  // By group, in seconds.
   IdHasher hasher_;
   std::size_t position_limit_ = 0;
   std::size_t layer_count_ = 0;  // Those that were ever used.
   std::uint32_t base_s_ = 0;     // Every deadline is from this time to 2^kPackedDeadlineBits - 1 s later.
   std::size_t row_count_ = 0;
-  std::size_t marker_count_ = 0;
   // The deadline and the last group that prefetch_earliest_groups covered.
   std::pair<std::int64_t, std::size_t> prefetch_end_;
 };
@@ -187,12 +173,7 @@ inline void PackedTable::add_row(const PackedKey& key, std::uint64_t value, std:
   CHECK(row.is_free());
   first_free_.edit_row(key.partition) = static_cast<RowPosition>(position + 1 + row.get_link());
   row.store_fields(key, value, deadline_s);
-  if (key.get_kind() == PackedKey::kMarker) [[unlikely]] {
-    link_marker(address);
-    ++marker_count_;
-  } else {
-    get_index(key.partition).insert_entry(compute_hash(key), position);
-  }
+  get_index(key.partition).insert_entry(compute_hash(key), position);
   layer_count_ = std::max(layer_count_, position / kGroupRowCount + 1);
   ++row_count_;
   update_group_deadline(address, kNoDeadlineS, deadline_s);
@@ -210,14 +191,9 @@ inline void PackedTable::remove_row(PackedAddress address) {
   const PackedKey key = get_key(address);
   const std::uint32_t deadline_s = get_deadline_s(address);
   const RowPosition position = get_position(address);
-  if (key.get_kind() == PackedKey::kMarker) [[unlikely]] {
-    unlink_marker(address);
-    --marker_count_;
-  } else {
-    Index index = get_index(key.partition);
-    const std::uint64_t hash = compute_hash(key);
-    index.erase_entry(hash, index.find_entry(hash, [&](RowPosition other) { return other == position; }));
-  }
+  Index index = get_index(key.partition);
+  const std::uint64_t hash = compute_hash(key);
+  index.erase_entry(hash, index.find_entry(hash, [&](RowPosition other) { return other == position; }));
   RowPosition& first_free = first_free_.edit_row(key.partition);
   rows_.edit_row(address).store_link(static_cast<RowPosition>(first_free - position - 1));
   first_free = position;

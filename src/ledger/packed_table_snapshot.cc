@@ -1,7 +1,6 @@
-// The snapshot format of PackedTable. docs/guide/ledger.md specifies it.
+// The snapshot format of PackedTable. docs/internals/ledger-tables.md specifies it.
 #include <fmt/core.h>
 
-#include <atomic>
 #include <vector>
 
 #include "ledger/held_sum.h"
@@ -33,12 +32,8 @@ void write_block(SnapshotOutput& output, std::span<const PackedRow> rows, std::u
   write_integer(output, used_count);
   write_rows<kUsedColumnCount>(output, used_count, [&](std::size_t rank) {
     const PackedRow& row = rows[used_offsets[rank]];
-    PackedKey key = row.get_key(0);
-    if (key.get_kind() == PackedKey::kMarker) {
-      key.low = Marker::decode_fields(key, 0).origin_time_s;  // The link depends on the hasher's key.
-    } else {
-      held_part.add_hold(key.get_account_slot(), row.get_value());
-    }
+    const PackedKey key = row.get_key(0);
+    held_part.add_hold(key.get_account_slot(), row.get_value());
     return Row<kUsedColumnCount>{used_offsets[rank] - rank, key.low,         key.get_high_id_bits(),
                                  key.get_account_slot(),    row.get_value(), row.get_deadline_s(base_s)};
   });
@@ -56,10 +51,6 @@ PackedKey decode_key(const Row<kUsedColumnCount>& cells, std::size_t account_cou
   check_maximum("account_slot", account_slot, make_bit_mask(PackedKey::kHighBits - PackedKey::kHighIdBits));
   check_maximum("packed amount", value, make_bit_mask(kPackedAmountBits));
   const PackedKey key{.low = low, .high = high_id_bits | account_slot << PackedKey::kHighIdBits};
-  if (key.get_kind() == PackedKey::kMarker) {
-    check_maximum("origin_time_s of a marker", low, std::numeric_limits<std::uint32_t>::max());
-    return key;
-  }
   if (key.get_kind() != PackedKey::kTimeOrdered) check_maximum("kind of a packed id - 1", (high_id_bits >> 8) - 1, 1);
   check_maximum("packed amount - 1", value - 1, make_bit_mask(kPackedAmountBits));
   if (account_slot >= account_count) check_account_slot(account_slot, account_count);
@@ -113,9 +104,8 @@ void PackedTable::clear_rows() {
   std::ranges::fill(rows_.edit_rows(0, layer_count_ * kLayerRowCount), PackedRow());
   std::ranges::fill(first_free_.edit_rows(0, kPartitionCount), 0);
   Index(buckets_).clear_entries();
-  std::ranges::fill(chain_heads_, 0);
   deadlines_.clear_deadlines(layer_count_ * kPartitionCount);
-  layer_count_ = row_count_ = marker_count_ = base_s_ = 0;
+  layer_count_ = row_count_ = base_s_ = 0;
 }
 
 void PackedTable::load_rows(SnapshotInput& input, std::size_t account_count, HeldSum& held_sum) {
@@ -139,7 +129,6 @@ void PackedTable::load_rows(SnapshotInput& input, std::size_t account_count, Hel
     row_count_ += used_counts[block];
   };
   const auto max_deadline_s = static_cast<std::uint64_t>(get_max_deadline_s(base_s_));
-  std::atomic<std::size_t> marker_count = 0;
   load_blocks(input, used_counts.size(), read_block, [&](std::size_t block, const std::vector<std::byte>& buffer) {
     if (used_counts[block] == 0) return;
     const PackedAddress first = block * kBlockRowCount;
@@ -149,17 +138,12 @@ void PackedTable::load_rows(SnapshotInput& input, std::size_t account_count, Hel
       const PackedKey key = decode_key(cells, account_count);
       check_maximum("deadline_s - packed_base_s", deadline_s - base_s_, max_deadline_s - base_s_);
       edit_free_row(first + decode_offset(rank, gap)).store_fields(key, value, static_cast<std::uint32_t>(deadline_s));
-      if (key.get_kind() == PackedKey::kMarker) {
-        ++marker_count;
-      } else {
-        held_part.add_hold(key.get_account_slot(), value);
-      }
+      held_part.add_hold(key.get_account_slot(), value);
     });
     for (std::size_t group = first / kGroupRowCount; group < (first + kBlockRowCount) / kGroupRowCount; ++group) {
       deadlines_.load_deadline(group, find_group_deadline(group));
     }
   });
-  marker_count_ = marker_count;
 }
 
 void PackedTable::index_partitions(std::size_t begin_partition, std::size_t end_partition) {
@@ -172,10 +156,6 @@ void PackedTable::index_partitions(std::size_t begin_partition, std::size_t end_
       if (rows_[address].is_free()) continue;
       const PackedKey key = get_key(address);
       ++used_counts[key.partition - begin_partition];
-      if (key.get_kind() == PackedKey::kMarker) {
-        link_marker(address);
-        continue;
-      }
       const Id id = key.get_kind() == PackedKey::kTimeOrdered ? key.get_hold_id(get_deadline_s(address)) : Id{};
       if (!key.can_restore_id(id, get_deadline_s(address)) || find_row(key, id) != kNoPackedRow) {
         throw_invalid_snapshot(fmt::format("the packed row at address={} has a repeated or invalid id", address));

@@ -79,9 +79,9 @@ void size_card_records(Config& config, const ExpectedLoad& load) {
   const std::uint64_t peak_s =
       load.average_rate == 0 ? retention_s : std::min(retention_s, kPeakRetentionS + ledger::card::kMaxClockLeadS);
   const std::uint64_t outcome_count = (load.peak_rate * peak_s) + (load.average_rate * (retention_s - peak_s));
-  const std::uint64_t record_count = (outcome_count + hold_count - packed_count) * 256 / 255;  // With the reserve.
-  raise_value(options["max_card_records"], std::clamp(record_count + ledger::card::kMaxBatchReserveCount,
-                                                      kMaxDefaultCardRecordCount, kMaxCardTableSize));
+  const std::uint64_t record_count =
+      ledger::card::add_record_reserves(outcome_count + hold_count - packed_count, packed_count);
+  raise_value(options["max_card_records"], std::clamp(record_count, kMaxDefaultCardRecordCount, kMaxCardTableSize));
 }
 
 void size_log(Config& config, std::uint64_t peak_rate, std::uint64_t state_bytes) {

@@ -12,13 +12,13 @@ from ledger_model import (
     encode_result,
 )
 from packed_model import MAX_PACKED_AMOUNT, PACKED_DEADLINE_RANGE_S, Partitions, find_partition, is_near_deadline
+from window_model import Window
 
 CARD_REQUEST = struct.Struct("<BBHIQ16sQ16sQ")
 CARD_RESULT = struct.Struct("<BB6xQqQqQQ")
 NS_PER_S = 10**9
 MAX_U32 = 2**32 - 1
 MAX_U64 = 2**64 - 1
-MAX_ORIGIN_LEAD_S = 60
 BATCH_RETENTION_S = 400 * 86_400
 MAX_ROW = 1_000_000_000
 MAX_DELETED_OUTCOMES_PER_ENTRY = 2
@@ -94,22 +94,12 @@ class Outcome:
     decision: Decision
 
 
-@dataclass(slots=True)
-class Marker:
-    key: tuple[int, int]  # origin_time_s and id.
-    outcome: Outcome
-    deadline_s: int
-    address: int
-
-
 class Evaluation(NamedTuple):
     """What a message would do. `hold` is a copy."""
 
     code: Code
     applied_amount: int = 0
     hold: Hold | None = None
-    is_recorded: bool = True
-    leaves_marker: bool = False
 
 
 def encode_card_request(request: CardRequest) -> bytes:
@@ -160,12 +150,10 @@ class CardModel(LedgerModel):
         self.timed_records: list[Hold | Batch] = []
         self.card_deadlines: list[tuple[int, int]] = []  # A heap of deadlines and positions, with outdated pairs.
         self.outcomes: OrderedDict[tuple[int, int], Outcome] = OrderedDict()
-        self.markers: dict[tuple[int, int], Marker] = {}
-        self.packed_rows: dict[int, Hold | Marker] = {}  # By address.
+        self.packed_rows: dict[int, Hold] = {}  # By address.
         self.packed_deadlines: list[tuple[int, int]] = []  # As card_deadlines, with addresses.
         self.partitions = Partitions()
-        self.window_start_s = 0
-        self.max_unrecorded_origin_s = -1
+        self.window = Window()
         self.now_s = 0
 
     def advance_time(self, time_ns: int) -> None:
@@ -173,7 +161,7 @@ class CardModel(LedgerModel):
         self.now_s = time_ns // NS_PER_S
         if self.version < 3:
             return
-        self.window_start_s = max(self.window_start_s, self.now_s - self.settings.id_retention_s)
+        self.window.advance_time(self.now_s, self.settings.id_retention_s)
         for _ in range(MAX_EXPIRIES_PER_ENTRY):
             candidates = filter(None, (self._find_earliest_record(), self._find_earliest_packed_row()))
             earliest = min(candidates, key=lambda each: each.deadline_s, default=None)
@@ -181,8 +169,12 @@ class CardModel(LedgerModel):
                 break
             self._expire_record(earliest)
         for _ in range(MAX_DELETED_OUTCOMES_PER_ENTRY):
-            if self.outcomes and next(iter(self.outcomes))[0] < self.window_start_s:
+            if self.outcomes and self.window.try_forget(next(iter(self.outcomes))[0]):
                 self.outcomes.popitem(last=False)
+
+    def apply_lag(self, lag_ns: int) -> None:
+        if self.version >= 3:
+            self.window.lag_s = lag_ns // NS_PER_S
 
     def apply_command(self, command: bytes, log_index: int) -> bytes:
         request = decode_card_request(command)
@@ -217,18 +209,32 @@ class CardModel(LedgerModel):
         result = self._answer_query(request)
         return bytes([result]).ljust(size_bytes, b"\0") if isinstance(result, Code) else result
 
-    def get_free_record_count(self) -> int:
-        batch_reserve = min(self.settings.max_card_records // 4, 65_536) if self.settings.max_packed_holds else 0
-        return max(self._get_batch_space_count() - batch_reserve, 0)
-
-    def _get_batch_space_count(self) -> int:
-        return self._get_unused_record_count() - min(self.open_hold_count, self.settings.max_card_records // 2)
-
-    def _get_unused_record_count(self) -> int:
-        return self.settings.max_card_records - len(self.timed_records) - len(self.outcomes)
-
-    def _get_reserve(self) -> int:
-        return -(-self.settings.max_card_records // 256)
+    def _has_space(self, message: CardRequest, evaluation: Evaluation, needs_record: bool) -> bool:
+        old = self._find_hold((message.account_id, message.hold_id))
+        new = evaluation.hold
+        record_change, hold_count = int(needs_record), len(self.packed_rows) + self.open_hold_count
+        if new and old:
+            record_change -= old.position >= 0
+            hold_count -= old.position < 0
+        if new and new.remaining:
+            record_change += not self._can_pack_hold(new)
+            hold_count += self._can_pack_hold(new)
+        capacity = self.settings.max_card_records
+        step = -(-capacity // 1024)
+        is_request = message.operation != CardOperation.ADJUST and not message.flags & Flag.FORCE
+        if new and new.remaining and not old:
+            reserve = min(hold_count, capacity // 4) + 4 * step
+        elif record_change <= 0:
+            return True
+        elif needs_record and message.flags & Flag.BATCH:
+            reserve = 0
+        elif new and old and not new.remaining:
+            reserve = min(hold_count, step)
+        elif (new and old and new.remaining < old.remaining) or message.flags & Flag.REVERSE:
+            reserve = min(hold_count, capacity // 8) + step
+        else:
+            reserve = min(hold_count, capacity // 4) + (4 if is_request else 2) * step
+        return len(self.timed_records) + len(self.outcomes) + record_change + reserve <= capacity
 
     def _answer_query(self, query: CardRequest) -> bytes | Code:
         if query.operation == CardOperation.GET_ACCOUNT:
@@ -241,10 +247,10 @@ class CardModel(LedgerModel):
                 return Code.UNKNOWN_HOLD
             return struct.pack("<4xIQQ", hold.deadline_s, hold.remaining, hold.captured)
         if query.operation == CardOperation.GET_OUTCOME:
-            if query.origin_time_s < self.window_start_s:
+            if self.window.is_too_old(query.origin_time_s):
                 return Code.ID_TOO_OLD
             if not (outcome := self.outcomes.get((query.origin_time_s, query.message_id))):
-                return Code.IDS_FULL if query.origin_time_s <= self.max_unrecorded_origin_s else Code.UNKNOWN_MESSAGE
+                return Code.UNKNOWN_MESSAGE
             return struct.pack("<xB6xQQ", *outcome.decision[:3])
         if not (batch := self.batches.get(query.message_id >> 32)):
             return Code.UNKNOWN_BATCH
@@ -270,43 +276,25 @@ class CardModel(LedgerModel):
         return Decision(Code.OK)
 
     def _apply_message(self, message: CardRequest, log_index: int) -> Decision:
-        if message.origin_time_s < self.window_start_s:
+        if self.window.is_too_old(message.origin_time_s):
             return Decision(Code.ID_TOO_OLD)
-        if message.origin_time_s > self.now_s + MAX_ORIGIN_LEAD_S:
-            return Decision(Code.ID_TOO_NEW)
         key = (message.origin_time_s, message.message_id)
-        partition = self._find_partition((message.account_id, message.hold_id))
-        marker = self.markers.get(key)
-        if outcome := self.outcomes.get(key, marker.outcome if marker else None):
+        if outcome := self.outcomes.get(key):
             if outcome.fingerprint != get_fingerprint(message):
                 return Decision(Code.ID_CONFLICT)
             if message.flags & Flag.REVERSE:
                 return self._reverse_message(message, outcome)
             return outcome.decision._replace(is_repeat=True)
-        free_count = self.get_free_record_count()
-        if message.flags & Flag.REVERSE:
-            if free_count == 0:
-                return Decision(Code.IDS_FULL)
-            self.outcomes[key] = Outcome(get_fingerprint(message), Decision(Code.REVERSED, 0, log_index))
-            return Decision(Code.OK, 0, log_index)
-        is_request = message.operation != CardOperation.ADJUST and not message.flags & Flag.FORCE
-        if is_request and free_count <= self._get_reserve():
+        if self.window.is_too_new(message.origin_time_s):
+            return Decision(Code.ID_TOO_NEW)
+        is_reversal = message.flags & Flag.REVERSE
+        evaluation = Evaluation(Code.REVERSED) if is_reversal else self._evaluate_message(message)
+        if not self._has_space(message, evaluation, needs_record=True):
             return Decision(Code.IDS_FULL)
-        evaluation = self._evaluate_with_space(message, needs_record=True)
-        if evaluation.code in (Code.IDS_FULL, Code.HOLDS_FULL):
-            return Decision(evaluation.code)
         self._commit_evaluation(message, evaluation)
-        if evaluation.leaves_marker and partition is not None:
-            kept_amount = evaluation.applied_amount if message.operation == CardOperation.POST else 0
-            outcome = Outcome(get_fingerprint(message), Decision(Code.OK, kept_amount))
-            marker = Marker(key, outcome, 0, self.partitions.take_address(partition))
-            self._schedule_marker(marker)
-        if not evaluation.is_recorded:
-            self.max_unrecorded_origin_s = max(self.max_unrecorded_origin_s, message.origin_time_s)
-            return Decision(Code.OK, evaluation.applied_amount)
         decision = Decision(evaluation.code, evaluation.applied_amount, log_index)
         self.outcomes[key] = Outcome(get_fingerprint(message), decision)
-        return decision
+        return decision._replace(code=Code.OK) if is_reversal else decision
 
     def _reverse_message(self, message: CardRequest, outcome: Outcome) -> Decision:
         code, amount, original_index, _ = outcome.decision
@@ -314,6 +302,9 @@ class CardModel(LedgerModel):
             account, counterparty = self.accounts[message.account_id], self.accounts[message.argument]
             if not message.flags & Flag.FORCE and len({account.currency, counterparty.currency} - {0}) == 2:
                 return Decision(Code.CURRENCY_MISMATCH)
+            if not message.flags & Flag.FORCE and counterparty.status != AccountStatus.ACTIVE:
+                is_closed = counterparty.status == AccountStatus.CLOSED
+                return Decision(Code.ACCOUNT_CLOSED if is_closed else Code.ACCOUNT_FROZEN)
             if not message.flags & Flag.FORCE and amount > max(counterparty.get_available(), 0):
                 return Decision(Code.INSUFFICIENT_FUNDS)
             if not (is_in_range(account, amount) and is_in_range(counterparty, -amount)):
@@ -328,16 +319,16 @@ class CardModel(LedgerModel):
     def _apply_row(self, row: CardRequest, log_index: int) -> Decision:
         if row.origin_time_s + BATCH_RETENTION_S < self.now_s:
             return Decision(Code.ID_TOO_OLD)
-        if row.origin_time_s > self.now_s + MAX_ORIGIN_LEAD_S:
-            return Decision(Code.ID_TOO_NEW)
         batch = self.batches.get(row.message_id >> 32, Batch(row.message_id >> 32))
         if row.message_id & MAX_U32 < batch.get_next_row():
             return Decision(Code.ROW_PROCESSED, is_repeat=True)
+        if self.window.is_too_new(row.origin_time_s):
+            return Decision(Code.ID_TOO_NEW)
         if row.message_id & MAX_U32 > batch.get_next_row():
             return Decision(Code.ROW_OUT_OF_ORDER)
-        evaluation = self._evaluate_with_space(row, needs_record=batch.position < 0)
-        if evaluation.code in (Code.IDS_FULL, Code.HOLDS_FULL):
-            return Decision(Code.BATCHES_FULL if evaluation.code == Code.IDS_FULL else Code.HOLDS_FULL)
+        evaluation = self._evaluate_message(row)
+        if not self._has_space(row, evaluation, needs_record=batch.position < 0):
+            return Decision(Code.BATCHES_FULL if batch.position < 0 else Code.HOLDS_FULL)
         self._commit_evaluation(row, evaluation)
         if evaluation.code == Code.OK:
             batch.applied_count += 1
@@ -350,43 +341,8 @@ class CardModel(LedgerModel):
         self._schedule_record(batch)
         return Decision(evaluation.code, evaluation.applied_amount, log_index)
 
-    def _evaluate_with_space(self, message: CardRequest, needs_record: bool) -> Evaluation:
+    def _evaluate_message(self, message: CardRequest) -> Evaluation:
         open_hold = self._find_hold((message.account_id, message.hold_id))
-        is_capture_or_adjust = open_hold is not None and message.operation != CardOperation.HOLD
-        unusable_count = 0 if is_capture_or_adjust or message.flags & Flag.BATCH else self._get_reserve() // 2
-        lacks_record = needs_record and self.get_free_record_count() <= unusable_count
-        own_count = needs_record and not lacks_record
-        is_packed = open_hold is not None and open_hold.address >= 0
-        if is_packed:
-            has_hold_record = self.get_free_record_count() - own_count > self._get_reserve() // 2
-        elif open_hold:
-            has_hold_record = open_hold.position >= 0 or self._get_unused_record_count() - own_count > 0
-        else:
-            has_hold_record = self.get_free_record_count() - own_count > self._get_reserve()
-        is_post = message.operation == CardOperation.POST
-        evaluation = self._evaluate_message(message, open_hold)
-        has_space = has_hold_record or (evaluation.hold is not None and self._can_pack_hold(evaluation.hold))
-        if is_post and (lacks_record or not has_space):
-            message = message._replace(flags=message.flags | Flag.FINAL)
-            evaluation = self._evaluate_message(message, open_hold)
-        remaining = evaluation.hold.remaining if evaluation.hold else 0
-        if remaining and not has_space:
-            evaluation = Evaluation(Code.HOLDS_FULL)
-        if not lacks_record:
-            return evaluation
-        if evaluation.code == Code.OK and is_capture_or_adjust and has_hold_record and not remaining:
-            return evaluation
-        if evaluation.code == Code.OK and is_capture_or_adjust and is_packed and not remaining:
-            if not message.flags & Flag.BATCH:
-                return evaluation._replace(is_recorded=False, leaves_marker=True)
-            if self._get_batch_space_count() > 0:
-                return evaluation
-        is_reduction = message.operation == CardOperation.ADJUST and not message.flags & (Flag.FORCE | Flag.BATCH)
-        if evaluation.code == Code.OK and is_reduction:
-            return evaluation._replace(is_recorded=False)
-        return Evaluation(Code.IDS_FULL)
-
-    def _evaluate_message(self, message: CardRequest, open_hold: Hold | None) -> Evaluation:
         is_post, is_forced = message.operation == CardOperation.POST, message.flags & Flag.FORCE
         party_ids = (message.account_id, message.argument) if is_post else (message.account_id,)
         if any(each not in self.accounts for each in party_ids):
@@ -453,7 +409,7 @@ class CardModel(LedgerModel):
             heapq.heappop(self.card_deadlines)
         return None
 
-    def _find_earliest_packed_row(self) -> Hold | Marker | None:
+    def _find_earliest_packed_row(self) -> Hold | None:
         while self.packed_deadlines:
             deadline_s, address = self.packed_deadlines[0]
             if (row := self.packed_rows.get(address)) and row.deadline_s == deadline_s:
@@ -492,16 +448,11 @@ class CardModel(LedgerModel):
         elif previous and previous.position >= 0:
             self._unschedule_record(previous)
 
-    def _schedule_packed_row(self, row: Hold | Marker) -> None:
+    def _schedule_packed_row(self, row: Hold) -> None:
         self.packed_rows[row.address] = row
         heapq.heappush(self.packed_deadlines, (row.deadline_s, row.address))
 
-    def _schedule_marker(self, marker: Marker) -> None:
-        marker.deadline_s = min(marker.key[0] + self.settings.id_retention_s + 1, self._get_max_packed_deadline_s())
-        self.markers[marker.key] = marker
-        self._schedule_packed_row(marker)
-
-    def _free_packed_row(self, row: Hold | Marker) -> None:
+    def _free_packed_row(self, row: Hold) -> None:
         del self.packed_rows[row.address]
         self.partitions.free_address(row.address)
         row.address = -1
@@ -519,12 +470,8 @@ class CardModel(LedgerModel):
             last_record.position = record.position
             self._schedule_record(last_record)
 
-    def _expire_record(self, record: Hold | Batch | Marker) -> None:
-        if isinstance(record, Marker) and record.key[0] >= self.window_start_s:
-            self._schedule_marker(record)
-        elif isinstance(record, Marker):
-            self._free_packed_row(self.markers.pop(record.key))
-        elif isinstance(record, Batch):
+    def _expire_record(self, record: Hold | Batch) -> None:
+        if isinstance(record, Batch):
             self._unschedule_record(self.batches.pop(record.key))
         else:
             self._store_hold(replace(record, remaining=0))

@@ -26,6 +26,8 @@ from wire import (
     ENTRY_HEADER, MAX_WINDOW_SIZE, Entry, EntryType, Reply, RequestType, Status, decode_entry, split_entries,
 )
 
+LAG_RECORD_KIND = 18  # The mark_distance of the no-op whose sequence is the lag in nanoseconds.
+
 Violations = Iterator[tuple[str, str]]  # The name of a rule, and a description.
 
 VALID_REASONS = {Status.BUSY: range(1, 7), Status.INVALID_REQUEST: range(16, 28)}
@@ -248,6 +250,8 @@ class Checker:
             model.advance_time(entry.timestamp_ns)
             if entry.entry_type == EntryType.SETTINGS:
                 model.apply_settings(entry.payload)
+            if entry.entry_type == EntryType.NO_OP and entry.mark_distance == LAG_RECORD_KIND:
+                model.apply_lag(entry.sequence)
             is_command = entry.entry_type == EntryType.COMMAND
             result = model.apply_command(entry.payload, entry.log_index) if is_command else None
             if result and len(result) == CARD_RESULT.size:

@@ -1,4 +1,4 @@
-"""The packed rows of docs/guide/ledger.md: which holds fit one, and the address that each gets."""
+"""The packed rows of docs/internals/ledger-tables.md: which holds fit one, and the address that each gets."""
 
 from collections import defaultdict
 

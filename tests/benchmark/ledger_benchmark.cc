@@ -65,8 +65,10 @@ class Benchmark {
     const std::uint64_t id_count = (options.retention_s + 1) * 300'000;
     const bool is_packed = !options.uses_version_2 && options.id_kind != IdKind::kArbitrary;
     // The holds of full partitions take records.
+    const std::uint64_t used_count = options.hold_count / (is_packed ? 10 : 1) + id_count;
     const std::uint64_t record_count =
-        (options.hold_count / (is_packed ? 10 : 1) + id_count) * 100 / options.fill_percent;
+        std::max(used_count * 100 / options.fill_percent,
+                 card::add_record_reserves(used_count, is_packed ? options.hold_count : 0));
     arena_.request_huge_pages();
     machine_ =
         get_ledger_type().create({{"max_accounts", options.account_count + kAcquirerCount},

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "base/units.h"
 #include "flatlog/ledger_card.h"
 #include "packed_model.h"
+#include "window_model.h"
 
 namespace flatlog::ledger::card {
 
@@ -29,20 +31,17 @@ class CardModel {
       if (hold->second.deadline_ns > time_ns) break;
       old_holds_.erase(hold);
     }
-    window_start_s_ = std::max(window_start_s_, get_now_s() - static_cast<std::int64_t>(settings_.parameters[2]));
+    window_.advance_time(get_now_s(), static_cast<std::int64_t>(settings_.parameters[2]));
     for (int count = 0; count < 4; ++count) {
       Timed* record = find_earliest_record();
       if (record == nullptr || record->deadline_s > get_now_s()) break;
-      if (record->marker && record->marker->request.origin_time_s >= window_start_s_) {
-        record->deadline_s = get_marker_deadline_s(record->marker->request);
-      } else {
-        erase_record(*record);
-      }
+      erase_record(*record);
     }
     for (int count = 0; count < 2 && !outcomes_.empty(); ++count) {
-      if (outcomes_.front().request.origin_time_s < window_start_s_) outcomes_.pop_front();
+      if (window_.try_forget(outcomes_.front().request.origin_time_s)) outcomes_.pop_front();
     }
   }
+  void apply_lag(Nanoseconds lag_ns) { window_.lag_s = lag_ns / kSecond; }
 
   void apply_settings(const StateMachineSettings& settings) { settings_ = settings; }
 
@@ -110,10 +109,9 @@ class CardModel {
   }
 
   OutcomeResult get_outcome(const Request& request) {
-    if (request.origin_time_s < window_start_s_) return {.code = kIdTooOld};
+    if (window_.is_too_old(request.origin_time_s)) return {.code = kIdTooOld};
     const Outcome* outcome = find_outcome(request);
-    if (outcome != nullptr) return outcome->result;
-    return {.code = request.origin_time_s <= max_unrecorded_origin_s_ ? kIdsFull : kUnknownMessage};
+    return outcome != nullptr ? outcome->result : OutcomeResult{.code = kUnknownMessage};
   }
 
   BatchResult get_batch(Id id) {
@@ -122,8 +120,10 @@ class CardModel {
   }
 
   [[nodiscard]] std::size_t get_record_count() const {
-    return timed_.empty() && outcomes_.empty() ? 0
-                                               : static_cast<std::size_t>(settings_.capacities[5] - get_free_count());
+    const std::size_t used_count = timed_.size() + outcomes_.size();
+    return used_count == 0
+               ? 0
+               : std::min(settings_.capacities[5], used_count + get_reserve("request", get_other_hold_count()));
   }
 
   [[nodiscard]] std::size_t get_packed_count() const { return packed_.size(); }
@@ -132,7 +132,7 @@ class CardModel {
     return find_partition(ranks_.at(request.account_id), request.hold_id);
   }
 
-  // How often each rule of the packed rows was applied.
+  // How often each rule of the packed rows and the reserves was applied.
   std::map<std::string, std::size_t> rule_counts;
 
  private:
@@ -150,22 +150,23 @@ class CardModel {
     Amount captured = 0;
     BatchResult batch;
     std::optional<std::uint64_t> address;  // Of a packed row.
-    std::optional<Outcome> marker;
   };
 
   static std::uint32_t round_up_to_s(Nanoseconds time_ns, std::uint64_t duration_s = 0) {
     return static_cast<std::uint32_t>(std::min<Integer>(Integer{(time_ns + kSecond - 1) / kSecond} + duration_s, ~0U));
   }
   [[nodiscard]] std::int64_t get_now_s() const { return time_ns_ / kSecond; }
-  [[nodiscard]] Integer get_unused_count() const { return settings_.capacities[5] - timed_.size() - outcomes_.size(); }
-  [[nodiscard]] Integer get_free_count() const {
-    const Integer batch_count = settings_.parameters[5] == 0 ? 0 : std::min(settings_.capacities[5] / 4, 65'536UL);
-    return std::max<Integer>(get_batch_space_count() - batch_count, 0);
+  [[nodiscard]] std::size_t get_other_hold_count() const { return packed_.size() + old_holds_.size(); }
+  [[nodiscard]] std::size_t get_reserve(const std::string& kind, std::size_t hold_count) const {
+    const std::size_t capacity = settings_.capacities[5];
+    const std::size_t step = (capacity - 1) / 1024 + 1;
+    const std::map<std::string, std::size_t> reserves{{"new batch", 0},
+                                                      {"close", std::min(hold_count, step)},
+                                                      {"reduction", std::min(hold_count, capacity / 8) + step},
+                                                      {"advice", std::min(hold_count, capacity / 4) + 2 * step},
+                                                      {"request", std::min(hold_count, capacity / 4) + 4 * step}};
+    return reserves.at(kind);
   }
-  [[nodiscard]] Integer get_batch_space_count() const {
-    return get_unused_count() - std::min(old_holds_.size(), settings_.capacities[5] / 2);
-  }
-  [[nodiscard]] Integer get_reserve_count() const { return (settings_.capacities[5] + 255) / 256; }
 
   template <typename Range, typename Predicate>
   static Range::value_type* find_element(Range& range, Predicate is_match) {
@@ -174,17 +175,10 @@ class CardModel {
   }
   Timed* find_card_hold(const Request& request) {
     const auto is_match = [&](const Timed& record) {
-      return !record.is_batch && !record.marker && record.id == request.hold_id &&
-             record.account_id == request.account_id;
+      return !record.is_batch && record.id == request.hold_id && record.account_id == request.account_id;
     };
     Timed* record = find_element(timed_, is_match);
     return record != nullptr ? record : find_element(packed_, is_match);
-  }
-  Timed* find_marker(const Request& request) {
-    return find_element(packed_, [&](const Timed& row) {
-      return row.marker && row.marker->request.id == request.id &&
-             row.marker->request.origin_time_s == request.origin_time_s;
-    });
   }
   Timed* find_earliest_record() {
     const auto record = std::ranges::min_element(timed_, {}, &Timed::deadline_s);
@@ -213,10 +207,6 @@ class CardModel {
     std::int64_t base_s = get_now_s();
     for (const Timed& row : packed_) base_s = std::min<std::int64_t>(base_s, row.deadline_s);
     return std::min<std::int64_t>(base_s + (1 << 22) - 1, 0xFFFF'FFFE);
-  }
-  [[nodiscard]] std::uint32_t get_marker_deadline_s(const Request& request) const {
-    const auto retention_s = static_cast<std::int64_t>(settings_.parameters[2]);
-    return static_cast<std::uint32_t>(std::min(request.origin_time_s + retention_s + 1, get_max_packed_deadline_s()));
   }
   // Whether the named hold is packed once it is `hold`.
   bool can_pack_hold(const Request& request, const HoldResult& hold) {
@@ -263,20 +253,11 @@ class CardModel {
   }
 
   Result apply_online(const Request& request) {
-    if (request.origin_time_s < window_start_s_) return {.code = kIdTooOld};
-    if (request.origin_time_s > get_now_s() + 60) return {.code = kIdTooNew};
+    if (window_.is_too_old(request.origin_time_s)) return {.code = kIdTooOld};
     if (Outcome* outcome = find_outcome(request)) return apply_repeat(request, *outcome);
-    if (Timed* row = find_marker(request)) {
-      ++rule_counts[request.has_flag(kReverse) ? "reversal of a marker" : "repeat of a marker"];
-      return apply_repeat(request, *row->marker);
-    }
-    const bool may_use_reserve = request.has_flag(kForce | kReverse) || request.operation == Operation::kAdjust;
-    if (!may_use_reserve && get_free_count() <= get_reserve_count()) return {.code = kIdsFull};
-    if (request.has_flag(kReverse) && get_free_count() == 0) return {.code = kIdsFull};
+    if (window_.is_too_new(request.origin_time_s)) return {.code = kIdTooNew};
+    if (request.has_flag(kReverse) && !has_space("reduction", 1, 0)) return {.code = kIdsFull};
     const Result result = request.has_flag(kReverse) ? Result{.original_index = index_} : book_message(request, true);
-    if (result.code == kOk && result.original_index == 0) {
-      max_unrecorded_origin_s_ = std::max<std::int64_t>(max_unrecorded_origin_s_, request.origin_time_s);
-    }
     if (result.original_index == 0) return result;
     outcomes_.push_back({request,
                          {.outcome_code = request.has_flag(kReverse) ? kReversed : result.code,
@@ -297,6 +278,9 @@ class CardModel {
       const std::set<Currency> currencies{0, get_account(request.account_id).currency,
                                           get_account(request.counterparty_id).currency};
       if (!request.has_flag(kForce) && currencies.size() == 3) return {.code = kCurrencyMismatch};
+      const AccountStatus status = get_account(request.counterparty_id).status;
+      if (!request.has_flag(kForce) && status == AccountStatus::kClosed) return {.code = kAccountClosed};
+      if (!request.has_flag(kForce) && status == AccountStatus::kFrozen) return {.code = kAccountFrozen};
       if (!request.has_flag(kForce) && amount != 0 &&
           Integer{amount} > get_account(request.counterparty_id).available) {
         ++rule_counts["reversal without funds"];
@@ -318,10 +302,10 @@ class CardModel {
 
   Result apply_row(const Request& request) {
     if (std::int64_t{request.origin_time_s} + kBatchRetentionS < get_now_s()) return {.code = kIdTooOld};
-    if (request.origin_time_s > get_now_s() + 60) return {.code = kIdTooNew};
     const bool is_new = find_batch(request.id) == nullptr;
     const std::uint32_t next_row = is_new ? 1 : get_batch(request.id).next_row;
     if (get_row_number(request.id) < next_row) return {.code = kRowProcessed, .flags = kIsRepeat};
+    if (window_.is_too_new(request.origin_time_s)) return {.code = kIdTooNew};
     if (get_row_number(request.id) > next_row) return {.code = kRowOutOfOrder};
     const Result result = book_message(request, is_new);
     if (result.original_index == 0) return result;
@@ -360,80 +344,58 @@ class CardModel {
     return std::clamp<Integer>(amount - old.captured, 0, request.has_flag(kForce) ? kMaxBalance : old.remaining);
   }
 
-  static ResultCode get_full_code(const Request& request) { return request.has_flag(kBatch) ? kBatchesFull : kIdsFull; }
-
   [[nodiscard]] bool overflows_party(const Request& request, Integer amount, Integer held_change) const {
     if (request.operation != Operation::kPost) return overflows_account(request.account_id, 0, held_change);
     return overflows_account(request.account_id, -amount, held_change) ||
            overflows_account(request.counterparty_id, amount, 0);
   }
 
-  [[nodiscard]] bool has_record_space(const Request& request, bool names_open_hold) const {
-    return get_free_count() > (names_open_hold || request.has_flag(kBatch) ? 0 : get_reserve_count() / 2);
-  }
-  [[nodiscard]] bool has_hold_space(const HoldResult& old, bool is_packed, bool adds_record) const {
-    if (is_packed) return get_free_count() - get_reserve_count() / 2 > (adds_record ? 1 : 0);
-    return (old.code == kOk ? get_unused_count() : get_free_count() - get_reserve_count()) > (adds_record ? 1 : 0);
-  }
-
-  // Returns whether a message that has no space for its record applies. Sets `remaining` to 0 if it takes its hold's
-  // record, and `index` to 0 if it is not recorded.
-  static bool admit_without_record(const Request& request, ResultCode code, bool has_hold_record, Integer& remaining,
-                                   Index& index) {
-    if (code != kOk) return false;
-    if (has_hold_record && (request.operation == Operation::kPost || remaining == 0)) {
-      remaining = 0;
-      return true;
-    }
-    index = 0;
-    return request.operation == Operation::kAdjust && !request.has_flag(kForce | kBatch);
+  // The changes are those of the used records and of the open holds without a record.
+  bool has_space(const std::string& kind, int record_change, int hold_change) {
+    const bool has_space =
+        timed_.size() + outcomes_.size() + record_change + get_reserve(kind, get_other_hold_count() + hold_change) <=
+        settings_.capacities[5];
+    if (!has_space) ++rule_counts["no space for " + kind];
+    return has_space;
   }
 
-  void add_marker(const Request& request) {
-    const Amount kept_amount = request.operation == Operation::kPost ? request.amount : 0;
-    packed_.push_back({.deadline_s = get_marker_deadline_s(request),
-                       .address = partitions_.take_address(*find_hold_partition(request)),
-                       .marker = Outcome{request, {.applied_amount = kept_amount}}});
+  // `hold` is the named one after the message, which changes nothing unless `code` is kOk.
+  bool admit_message(const Request& request, ResultCode code, const HoldResult& hold, bool needs_record) {
+    const HoldResult old = get_hold(request);
+    const Timed* card_hold = find_card_hold(request);
+    const bool was_open = old.code == kOk;
+    const bool is_open = code == kOk ? hold.remaining != 0 : was_open;
+    const bool had_record = card_hold != nullptr && !card_hold->address;
+    const bool has_record = code == kOk ? is_open && !can_pack_hold(request, hold) : had_record;
+    const int record_change = int{needs_record} + int{has_record} - int{had_record};
+    const int hold_change = int{is_open && !has_record} - int{was_open && !had_record};
+    if (is_open && !was_open) return has_space("request", record_change, hold_change);
+    if (record_change <= 0) return true;
+    if (needs_record && request.has_flag(kBatch)) return has_space("new batch", record_change, hold_change);
+    if (code == kOk && was_open && !is_open) return has_space("close", record_change, hold_change);
+    if (code == kOk && hold.remaining < old.remaining) return has_space("reduction", record_change, hold_change);
+    const bool is_advice = request.has_flag(kForce) || request.operation == Operation::kAdjust;
+    return has_space(is_advice ? "advice" : "request", record_change, hold_change);
   }
 
   Result book_message(const Request& request, bool needs_record) {
     const bool is_post = request.operation == Operation::kPost;
-    const bool is_adjust = request.operation == Operation::kAdjust;
-    const Timed* card_hold = find_card_hold(request);
-    const bool is_packed = card_hold != nullptr && card_hold->address;
     const HoldResult old = get_hold(request);
     Integer amount = request.amount;
     ResultCode code = check_message(request, amount);
-    Integer remaining = get_remaining(request, old, amount);
+    const Integer remaining = get_remaining(request, old, amount);
     if (code == kOk && overflows_party(request, amount, remaining - old.remaining)) code = kBalanceOverflow;
-    const bool names_open_hold = old.code == kOk && (is_post || is_adjust);
-    const bool lacks_record = needs_record && !has_record_space(request, names_open_hold);
-    const bool has_hold_record =
-        (card_hold != nullptr && !is_packed) || has_hold_space(old, is_packed, needs_record && !lacks_record);
-    const auto get_new_hold = [&] { return change_hold(request, old, remaining, is_post ? amount : 0); };
-    const bool lacks_hold_space =
-        code == kOk && remaining > 0 && !has_hold_record && !can_pack_hold(request, get_new_hold());
-    if (lacks_hold_space && is_post) remaining = 0;
-    if (lacks_hold_space && !is_post) code = kHoldsFull;
-    Index index = code == kHoldsFull ? 0 : index_;
-    const bool closes_packed_hold =
-        code == kOk && lacks_record && is_packed && names_open_hold && (is_post || remaining == 0);
-    const bool leaves_marker = closes_packed_hold && !request.has_flag(kBatch);
-    if (leaves_marker) {
-      std::tie(remaining, index) = std::pair(0, 0);
-    } else if (closes_packed_hold && get_batch_space_count() > 0) {
-      ++rule_counts["reserved batch"];
-      remaining = 0;
-    } else if (lacks_record &&
-               !admit_without_record(request, code, names_open_hold && has_hold_record, remaining, index)) {
-      return {.code = get_full_code(request)};
+    const HoldResult hold = change_hold(request, old, remaining, is_post ? amount : 0);
+    if (!admit_message(request, code, hold, needs_record)) {
+      if (!request.has_flag(kBatch)) return {.code = kIdsFull};
+      return {.code = needs_record ? kBatchesFull : kHoldsFull};
     }
-    if (code != kOk) return {.code = code, .original_index = index};
-    store_hold(request, old, get_new_hold());
-    if (leaves_marker) add_marker(request);
+    if (code != kOk) return {.code = code, .original_index = index_};
+    store_hold(request, old, hold);
     if (is_post) move_funds(request, amount);
-    if (is_adjust) amount = std::max(remaining - old.remaining, old.remaining - remaining);
-    return {.applied_amount = static_cast<Amount>(amount), .original_index = index};
+    if (request.operation == Operation::kAdjust)
+      amount = std::max(remaining - old.remaining, old.remaining - remaining);
+    return {.applied_amount = static_cast<Amount>(amount), .original_index = index_};
   }
 
   [[nodiscard]] HoldResult change_hold(const Request& request, const HoldResult& old, Integer remaining,
@@ -471,7 +433,7 @@ class CardModel {
   Nanoseconds time_ns_ = 0;
   Nanoseconds last_start_ns_ = 0;
   Index index_ = 0;
-  std::int64_t window_start_s_ = 0;
+  WindowModel window_;
   std::map<AccountId, AccountResult> accounts_;  // Without `held` and `available`.
   std::map<std::uint64_t, HoldRecord> old_holds_;
   std::vector<Timed> timed_;
@@ -479,7 +441,6 @@ class CardModel {
   PartitionModel partitions_;
   std::map<AccountId, std::uint64_t> ranks_;
   std::deque<Outcome> outcomes_;
-  std::int64_t max_unrecorded_origin_s_ = -1;
 };
 
 }  // namespace flatlog::ledger::card

@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <set>
 
@@ -19,6 +19,7 @@ class RandomHistory {
       : random_(seed),
         has_large_amounts_(seed % 3 == 0),
         has_packed_holds_(has_packed_holds),
+        has_lag_(seed % 7 >= 5),
         hold_id_count_(seed % 4 == 0 ? 60 : 4),
         exact_({{"max_accounts", kAccountCount - seed % 2},
                 {"max_holds", 1000},
@@ -45,6 +46,7 @@ class RandomHistory {
     check_state();
     if (has_chance(has_packed_holds_ ? 1000 : 40)) reload_snapshot();
     if (has_chance(100)) change_settings();
+    if (has_lag_ && has_chance(40)) change_lag();
   }
 
   [[nodiscard]] const CardModel& get_model() const { return model_; }
@@ -103,6 +105,7 @@ class RandomHistory {
         .currency = draw_currency(),
         .timeout_s = static_cast<std::uint32_t>(is_post || has_chance(2) ? 0 : draw_number(1, 200))};
     if (has_packed_holds_) vary_hold(request);
+    if (has_lag_ && !has_chance(4)) request.origin_time_s += static_cast<std::uint32_t>(lag_ns_ / kSecond);
     if (has_chance(20)) request.origin_time_s += static_cast<std::uint32_t>(draw_number(0, 100)) - 35;
     if (has_chance(2)) {
       request.flags = kForce;
@@ -185,6 +188,12 @@ class RandomHistory {
     settings_.parameters[2] = draw_number(1, 30);
     apply_settings();
   }
+  void change_lag() {
+    lag_ns_ = static_cast<Nanoseconds>(draw_number(0, 2) * draw_number(0, 200'000)) * kMillisecond;
+    exact_.get_machine().apply_wall_clock_lag(lag_ns_);
+    oversized_.get_machine().apply_wall_clock_lag(lag_ns_);
+    model_.apply_lag(lag_ns_);
+  }
   void apply_settings() {
     exact_.get_machine().apply_settings(settings_);
     oversized_.get_machine().apply_settings(settings_);
@@ -194,12 +203,14 @@ class RandomHistory {
   Random random_;
   bool has_large_amounts_;
   bool has_packed_holds_;
+  bool has_lag_;
   std::uint64_t hold_id_count_;
   TestCardLedger exact_;
   TestCardLedger oversized_;
   StateMachineSettings settings_;
   CardModel model_;
   Nanoseconds offset_ns_ = 0;
+  Nanoseconds lag_ns_ = 0;
   std::uint64_t last_old_hold_id_ = 1;
   std::vector<Request> messages_;
 };
@@ -229,8 +240,10 @@ TEST(CardPropertyTest, AgreesWithTheModelWithPackedHolds) {
     }
     for (const auto& [rule, count] : history.get_model().rule_counts) seen_rules.insert(rule);
   }
-  EXPECT_EQ(seen_rules, (std::set<std::string>{"full partition", "move to a record", "new hold", "repeat of a marker",
-                                               "reserved batch", "reversal of a marker", "reversal without funds"}));
+  EXPECT_THAT(seen_rules,
+              testing::IsSupersetOf({"full partition", "move to a record", "new hold", "no space for advice",
+                                     "no space for new batch", "no space for reduction", "no space for request",
+                                     "reversal without funds"}));
 }
 
 // The model's searches are too slow for tables of many pages, so this checks them against a map of open holds.
@@ -263,7 +276,7 @@ TEST(CardPropertyTest, HoldsAndOutcomesExchangePagesUpToTheCapacity) {
       const bool is_closing =
           count % 8 == 0 && open_hold != deadlines_ns.end() && open_hold->second > kStartTimeNs + time_s * kSecond;
       if (is_closing) std::tie(request.hold_id.low, request.amount) = std::pair(open_hold->first, 0);
-      // Only a reversal fills the last records.
+      // Reversals fill the table further than other advices.
       if (!is_closing && !is_opening)
         std::tie(request.operation, request.flags) = std::pair(Operation::kHold, kReverse);
       const Result result = ledger.execute_request(request);

@@ -32,11 +32,6 @@ void create_accounts(TestCardLedger& ledger) {
   }
 }
 
-// Sends posts that name no hold until one gets ids_full. `id` becomes that one's.
-void fill_table(TestCardLedger& ledger, std::uint64_t& id, unsigned flags) {
-  while (ledger.execute_request(make_message(Operation::kPost, id, 0, 0, flags)).code != kIdsFull) ++id;
-}
-
 TEST(CardTest, PassesTheScenarios) {
   const nlohmann::json file = load_scenarios();
   ASSERT_EQ(file.at("scenarios").size(), 40);
@@ -163,7 +158,23 @@ TEST(CardTest, OnlyAForcedReversalOverdrawsTheCounterparty) {
   EXPECT_EQ(ledger.get_account(kAcquirer).available, -1);
 }
 
-// A reversal whose fingerprint collides with that of another post meets the same rule.
+TEST(CardTest, OnlyAForcedReversalDebitsAFrozenOrClosedCounterparty) {
+  for (const auto& [status, code] :
+       {std::pair(AccountStatus::kFrozen, kAccountFrozen), std::pair(AccountStatus::kClosed, kAccountClosed)}) {
+    TestCardLedger ledger;
+    create_accounts(ledger);
+    Request post = make_message(Operation::kPost, 1, 0, 100);
+    ASSERT_EQ(ledger.execute_request(post).code, kOk);
+    ledger.execute_request(
+        {.operation = Operation::kSetAccount, .account_id = kAcquirer, .version = 2, .status = status});
+    post.flags = kReverse;
+    EXPECT_EQ(ledger.execute_request(post).code, code);
+    EXPECT_EQ(ledger.get_account(kAcquirer).posted, 100);
+    post.flags = kReverse | kForce;
+    EXPECT_EQ(ledger.execute_request(post).applied_amount, 100);
+  }
+}
+
 TEST(CardTest, OnlyAForcedReversalMovesFundsBetweenTwoCurrencies) {
   TestCardLedger ledger;
   create_accounts(ledger);
@@ -181,66 +192,17 @@ TEST(CardTest, OnlyAForcedReversalMovesFundsBetweenTwoCurrencies) {
   EXPECT_EQ(ledger.execute_request(second_post).applied_amount, 10);
 }
 
-TEST(CardTest, FullTableStopsNoReversalOrForcedCaptureOfAnOpenHold) {
-  TestCardLedger ledger({{"max_card_records", 600}});
+TEST(CardTest, ProcessedRowIsARepeatAfterTheLagHasFallen) {
+  TestCardLedger ledger;
   create_accounts(ledger);
-  std::uint64_t id = 1;
-  while (ledger.execute_request(make_message(Operation::kHold, id, id, 100)).code == kOk) ++id;
-  const std::uint64_t hold_count = id - 1;
-  EXPECT_EQ(hold_count, 298) << "the reserve is 3";
-  fill_table(ledger, id, kReverse);
-  ASSERT_EQ(ledger.get_record_count(), 600);
-
-  Balance posted = 0;
-  for (std::uint64_t hold_id = 1; hold_id <= hold_count; ++hold_id) {
-    // Without a record, its repeat could open the hold again after a release.
-    EXPECT_EQ(ledger.execute_request(make_message(Operation::kAdjust, ++id, hold_id, 90, kForce)).code, kIdsFull);
-    EXPECT_EQ(ledger.execute_request(make_message(Operation::kAdjust, ++id, hold_id, 80)).hold_remaining, 80);
-    Request request = make_message(Operation::kPost, ++id, hold_id, 30, kForce);
-    if (hold_id % 4 == 0) request = make_message(Operation::kAdjust, id, hold_id, 0);
-    if (hold_id % 4 == 1) request = make_message(Operation::kPost, id << 32 | 1, hold_id, 30, kForce | kBatch);
-    if (hold_id == hold_count) request = make_message(Operation::kHold, hold_id, hold_id, 100, kReverse);
-    ASSERT_EQ(ledger.execute_request(request).code, kOk);
-    EXPECT_TRUE(ledger.execute_request(request).has_flag(kIsRepeat));
-    posted -= request.operation == Operation::kPost ? 30 : 0;
-  }
-  EXPECT_EQ(ledger.get_account(kCard).posted, posted);
-  EXPECT_EQ(ledger.get_account(kCard).held, 0);
-}
-
-TEST(CardTest, OtherAdvicesLeaveRecordsForSplitCapturesReversalsAndBatches) {
-  TestCardLedger ledger({{"max_card_records", 2048}});
-  create_accounts(ledger);
-  ledger.execute_request(make_message(Operation::kHold, 1, 7, 600));
-  std::uint64_t id = 2;
-  fill_table(ledger, id, kForce);
-  EXPECT_EQ(ledger.execute_request(make_message(Operation::kPost, ++id, 7, 300, kForce)).hold_remaining, 300);
-  EXPECT_EQ(ledger.execute_request(make_message(Operation::kHold, ++id, 8, 5, kReverse)).code, kOk);
-  EXPECT_EQ(ledger.execute_request(make_message(Operation::kPost, ++id << 32 | 1, 0, 0, kForce | kBatch)).code, kOk);
-  EXPECT_EQ(ledger.execute_request(make_message(Operation::kPost, ++id, 7, 300, kForce)).posted, -600);
-}
-
-TEST(CardTest, FullTableStopsNoReversalOrForcedCaptureOfAVersion2Hold) {
-  constexpr std::uint64_t kHoldCount = 30;
-  TestCardLedger ledger({{"max_card_records", 2 * kHoldCount}}, 2);
-  ledger.apply_request(make_deposit(kCard, 100 * kHoldCount));
-  for (std::uint64_t id = 1; id <= kHoldCount; ++id) ledger.apply_request(make_hold(kCard, id, 100));
-  ledger.get_machine().apply_version(3);
-  create_accounts(ledger);
-  std::uint64_t id = 1;
-  fill_table(ledger, id, kReverse);
-  EXPECT_EQ(ledger.get_machine().get_occupancy()[5], 2 * kHoldCount);
-  for (std::uint64_t hold_id = 1; hold_id <= kHoldCount; ++hold_id) {
-    if (hold_id % 2 == 0) {
-      EXPECT_EQ(ledger.execute_request(make_message(Operation::kAdjust, ++id, hold_id, 80)).hold_remaining, 80);
-    }
-    const Request capture = make_message(Operation::kPost, ++id, hold_id, 30, kForce);
-    ASSERT_EQ(ledger.execute_request(capture).code, kOk);
-    EXPECT_TRUE(ledger.execute_request(capture).has_flag(kIsRepeat));
-    fill_table(ledger, ++id, kReverse);
-  }
-  EXPECT_EQ(ledger.get_account(kCard).posted, 70 * kHoldCount);
-  EXPECT_EQ(ledger.get_account(kCard).held, 0);
+  ledger.get_machine().apply_wall_clock_lag(3600 * kSecond);
+  Request row = make_message(Operation::kPost, (std::uint64_t{1} << 32) + 1, 0, 100, kForce | kBatch);
+  row.origin_time_s += 3600;
+  ASSERT_EQ(ledger.execute_request(row).code, kOk);
+  ledger.get_machine().apply_wall_clock_lag(0);
+  EXPECT_EQ(ledger.execute_request(row).code, kRowProcessed);
+  ++row.id.low;
+  EXPECT_EQ(ledger.execute_request(row).code, kIdTooNew);
 }
 
 TEST(CardTest, BatchThatMovesIntoTheRecordOfItsClosedHoldKeepsItsProgress) {

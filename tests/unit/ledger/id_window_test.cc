@@ -51,12 +51,21 @@ class IdWindowTest : public testing::Test {
 };
 
 TEST_F(IdWindowTest, LagKeepsAtMostTwoRetentionsOfOutcomes) {
-  for (const std::int64_t lag_s : {std::int64_t{0}, kRetentionS / 2, kRetentionS + 61, kRetentionS + 62, 7 * kDayS}) {
+  for (const std::int64_t lag_s : {std::int64_t{0}, kRetentionS / 2, kRetentionS + 91, kRetentionS + 92, 7 * kDayS}) {
     advance_time(kDayS);
     window_.set_lag_s(lag_s);
     expect_service(4 * kRetentionS);
-    EXPECT_EQ(outcomes_.size(), kRetentionS + 1 + (lag_s <= kRetentionS + 61 ? lag_s : 0)) << lag_s;
+    EXPECT_EQ(outcomes_.size(), kRetentionS + 1 + (lag_s <= kRetentionS + 91 ? lag_s : kWallClockLagStepS)) << lag_s;
   }
+}
+
+TEST_F(IdWindowTest, LagThatIsLoggedTooHighDoesNotShortenTheRetention) {
+  window_.set_lag_s(kDayS + kWallClockLagStepS);
+  const std::int64_t origin_time_s = time_.now_s + kDayS;
+  ASSERT_TRUE(try_add_outcome(origin_time_s));
+  advance_time(kRetentionS);
+  EXPECT_EQ(outcomes_.size(), 1);
+  EXPECT_FALSE(window_.is_too_old(origin_time_s, time_));
 }
 
 TEST_F(IdWindowTest, PeriodsOfWrongClocksDeclineNoLaterMessage) {

@@ -1,4 +1,4 @@
-// The packed rows of docs/guide/ledger.md, on maps.
+// The packed rows of docs/internals/ledger-tables.md, on maps.
 #pragma once
 
 #include <algorithm>

@@ -66,7 +66,7 @@ TEST_F(ClusterInitTest, PeakRateSizesTheLogAndTablesForTenMinutes) {
   EXPECT_EQ(config.state_machine_options.at("reserved_time_ordered_holds"), 90'000'000);
   EXPECT_EQ(config.state_machine_options.at("max_remembered_ids"), 5);
   EXPECT_EQ(config.state_machine_options.at("max_packed_holds"), 90'000'000);
-  EXPECT_THAT(config.state_machine_options.at("max_card_records"), is_within_5_percent_above(300'000 * 660));
+  EXPECT_THAT(config.state_machine_options.at("max_card_records"), is_within_5_percent_above(300'000 * 660 * 4 / 3));
 }
 
 TEST_F(ClusterInitTest, AverageRateAndLifetimeSizeTheCardTables) {
@@ -80,7 +80,8 @@ TEST_F(ClusterInitTest, AverageRateAndLifetimeSizeTheCardTables) {
   options.overrides = {"id_retention_s=86400"};
   constexpr std::uint64_t kOutcomeCount = (10'000 * 86'400) + (290'000 * 660);
   constexpr std::uint64_t kUnpackedHoldCount = (kHoldCount + (290'000 * 300)) / 25;
-  EXPECT_THAT(get_sized_option("max_card_records"), is_within_5_percent_above(kOutcomeCount + kUnpackedHoldCount));
+  EXPECT_THAT(get_sized_option("max_card_records"),
+              is_within_5_percent_above((kOutcomeCount + kUnpackedHoldCount) * 4 / 3));
 }
 
 // No hold is closed, and each origin time is as far ahead as it may be, which keeps its outcome longest.
