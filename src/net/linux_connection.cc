@@ -43,7 +43,13 @@ Nanoseconds LinuxConnection::get_unacknowledged_duration_ns() const {
   socklen_t size_bytes = sizeof(info);
   if (getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size_bytes) != 0) return 0;
   // A live host with a full window answers each probe, however rarely they are sent.
-  return info.tcpi_retransmits > 1 || info.tcpi_probes > 1 ? info.tcpi_last_ack_recv * kMillisecond : 0;
+  const bool has_unanswered_attempts = info.tcpi_retransmits > 1 || info.tcpi_probes > 1;
+  // Linux counts neither for the retransmissions into a window that the receiver has shrunk to 0.
+  constexpr std::uint32_t kMaxRoundTripMs = 1000;
+  const bool is_last_attempt_unanswered = info.tcpi_unacked > 0 && info.tcpi_backoff > 1 &&
+                                          info.tcpi_last_data_sent >= kMaxRoundTripMs &&
+                                          info.tcpi_last_ack_recv > info.tcpi_last_data_sent;
+  return has_unanswered_attempts || is_last_attempt_unanswered ? info.tcpi_last_ack_recv * kMillisecond : 0;
 }
 
 void LinuxConnection::set_info(const ConnectionInfo& info) {
