@@ -26,6 +26,7 @@ namespace {
 constexpr std::size_t kCommandBytes = 288;
 constexpr std::size_t kReplyBytes = 64;
 constexpr std::size_t kBatchSize = 256;
+constexpr std::size_t kMaxGroupSize = 32;
 constexpr std::size_t kMaxPendingCount = 16384;  // Per leader thread. Further commands are dropped.
 constexpr std::size_t kBlockBytes = 4096;
 constexpr std::size_t kWriteBytes = 4 * kMebibyte;
@@ -38,6 +39,7 @@ struct Options {
   std::string path;
   std::size_t thread_count = 2;
   std::size_t connection_count = 1000;
+  std::size_t group_size = 1;  // Commands in one datagram.
   std::uint64_t rate = 0;
   std::uint64_t duration_s = 10;
 };
@@ -122,7 +124,7 @@ struct Link {
 class LeaderThread {
  public:
   explicit LeaderThread(const Options& options)
-      : socket_(open_socket(SOCK_DGRAM, "0.0.0.0", options.port, &bind)), links_(options.hosts.size()) {
+      : group_size_(options.group_size), socket_(open_socket(SOCK_DGRAM, "0.0.0.0", options.port, &bind)), links_(options.hosts.size()) {
     epoll_.add_descriptor(socket_.get(), EPOLLIN, nullptr);
     for (std::size_t index = 0; index < links_.size(); ++index) {
       links_[index].socket = open_socket(SOCK_STREAM, options.hosts[index], options.port, &connect);
@@ -145,10 +147,12 @@ class LeaderThread {
   }
 
  private:
-  struct PendingCommand {
+  struct PendingGroup {
     sockaddr_in client{};
-    std::array<Nanoseconds, kReplyBytes / sizeof(Nanoseconds)> reply{};
+    std::array<Nanoseconds, kMaxGroupSize * kReplyBytes / sizeof(Nanoseconds)> reply{};
   };
+
+  [[nodiscard]] std::size_t get_group_bytes() const { return group_size_ * kCommandBytes; }
 
   void set_message(std::size_t index, sockaddr_in& client, void* data, std::size_t size_bytes) {
     vectors_[index] = {data, size_bytes};
@@ -158,12 +162,12 @@ class LeaderThread {
 
   void forward_commands() {
     for (std::size_t index = 0; index < kBatchSize; ++index)
-      set_message(index, clients_[index], &commands_[index], kCommandBytes);
+      set_message(index, clients_[index], &commands_[index * group_size_], get_group_bytes());
     const int count = recvmmsg(socket_.get(), messages_.data(), kBatchSize, MSG_DONTWAIT, nullptr);
     if (count <= 0 || pending_.size() >= kMaxPendingCount) return;
-    for (int index = 0; index < count; ++index) pending_.push_back({clients_[index], {commands_[index].due_ns}});
+    for (int index = 0; index < count; ++index) pending_.push_back({clients_[index], {commands_[index * group_size_].due_ns}});
     for (const Link& link : links_)
-      check_call(send(link.socket.get(), commands_.data(), count * kCommandBytes, 0), "send");
+      check_call(send(link.socket.get(), commands_.data(), count * get_group_bytes(), 0), "send");
   }
 
   static void read_acknowledgements(Link& link) {
@@ -179,11 +183,11 @@ class LeaderThread {
     durable_bytes_.clear();
     for (const Link& link : links_) durable_bytes_.push_back(link.durable_bytes);
     std::ranges::sort(durable_bytes_, std::greater{});
-    const std::uint64_t committed_count = durable_bytes_[links_.size() / 2] / kCommandBytes;
+    const std::uint64_t committed_count = durable_bytes_[links_.size() / 2] / get_group_bytes();
     while (replied_count_ < committed_count) {
       const std::size_t count = std::min(committed_count - replied_count_, kBatchSize);
       for (std::size_t index = 0; index < count; ++index)
-        set_message(index, pending_[index].client, pending_[index].reply.data(), kReplyBytes);
+        set_message(index, pending_[index].client, pending_[index].reply.data(), group_size_ * kReplyBytes);
       const int sent_count = sendmmsg(socket_.get(), messages_.data(), count, 0);
       check_call(sent_count, "sendmmsg");
       pending_.erase(pending_.begin(), pending_.begin() + sent_count);
@@ -191,13 +195,14 @@ class LeaderThread {
     }
   }
 
+  std::size_t group_size_;
   FileDescriptor socket_;
   std::vector<Link> links_;
   Epoll epoll_;
-  std::deque<PendingCommand> pending_;
+  std::deque<PendingGroup> pending_;
   std::uint64_t replied_count_ = 0;
   std::vector<std::uint64_t> durable_bytes_;
-  std::array<Command, kBatchSize> commands_{};
+  std::vector<Command> commands_{kBatchSize * kMaxGroupSize};
   std::array<sockaddr_in, kBatchSize> clients_{};
   std::array<iovec, kBatchSize> vectors_{};
   std::array<mmsghdr, kBatchSize> messages_{};
@@ -219,22 +224,26 @@ Histogram measure_commands(const Options& options, std::uint64_t seed) {
   }
   FastRandom random(seed);
   Histogram latencies;
-  Command command{.due_ns = read_monotonic_ns()};
+  std::vector<Command> group(options.group_size);
+  Command& command = group.front();  // Its due time is that of the group's last command.
+  command.due_ns = read_monotonic_ns();
   const Nanoseconds start_ns = command.due_ns + kWarmupNs;
   const Nanoseconds end_ns = start_ns + (static_cast<Nanoseconds>(options.duration_s) * kSecond);
   const auto interval_ns = static_cast<Nanoseconds>(kSecond * options.thread_count / options.rate);
   std::array<epoll_event, kBatchSize> events{};
   for (Nanoseconds now_ns = 0; (now_ns = read_monotonic_ns()) < end_ns + kSecond;) {
     for (std::size_t count = 0; count < kBatchSize / 4 && command.due_ns <= std::min(now_ns, end_ns); ++count) {
-      check_call(send(sockets[random.draw_below(sockets.size())].get(), &command, kCommandBytes, 0), "send");
-      command.due_ns += interval_ns;
+      check_call(send(sockets[random.draw_below(sockets.size())].get(), group.data(), group.size() * kCommandBytes, 0), "send");
+      command.due_ns += interval_ns * std::ssize(group);
     }
     const Nanoseconds timeout_ns =
         command.due_ns > end_ns ? kMillisecond : std::max<Nanoseconds>(command.due_ns - now_ns, 0);
     for (const epoll_event& event : std::span(events).first(epoll.wait_events(events, timeout_ns))) {
       Nanoseconds due_ns = 0;
       check_call(recv(static_cast<FileDescriptor*>(event.data.ptr)->get(), &due_ns, sizeof(due_ns), 0), "recv");
-      if (due_ns >= start_ns) latencies.record_duration(read_monotonic_ns() - due_ns);
+      const Nanoseconds latency_ns = read_monotonic_ns() - due_ns;
+      for (std::int64_t index = 0; due_ns >= start_ns && index < std::ssize(group); ++index)
+        latencies.record_duration(latency_ns + (index * interval_ns));
     }
   }
   return latencies;
@@ -268,6 +277,9 @@ int run_probe(int argument_count, char** arguments) {
   };
   const auto add_hosts = [&](CLI::App* role) {
     role->add_option("--hosts", options.hosts, "IPv4 addresses, the leader's first")->delimiter(',')->required();
+    role->add_option("--group-size", options.group_size, "Commands in one datagram; the same for leader and gateways")
+        ->capture_default_str()
+        ->check(CLI::Range(std::size_t{1}, kMaxGroupSize));
   };
   add_role("writer", "Runs on every replica's host", run_writer)
       ->add_option("--file", options.path, "A new file on the log's disk")
