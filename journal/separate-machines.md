@@ -60,3 +60,28 @@ Still wrong:
 
 - The queue of an overload stands in the network before the leader, where the leader cannot refuse it, so `ok` takes seconds.
 - With almost half of the leader's CPU time stolen, it refused most of 150,000/s, and committed less than it did at 60,000/s.
+
+## Questions for the third cluster
+
+1. Where does the time of the peak go on separate machines, by phase, replica and thread?
+2. Do these machines carry the peak if a datagram has several commands? The probe's `--group-size` answers that before anything is built.
+3. Are acknowledged commands kept through power losses and partitions of separate hosts under load?
+
+Five voters and four gateways with 8 cores each answer them.
+
+[Where the time goes](where-the-time-goes.md) answers the first. The probe at 300,000/s offered, one run of 7 s each:
+
+| Commands per datagram | Replicas | The leader's threads | Answered per second | p50, ms | The leader's tunnel thread |
+|---|---|---|---|---|---|
+| 1 | 5 | 2 | 107,000 | 35 to 7,481 | 99% |
+| 4 | 5 | 1 | 218,000 | 66 | 73% |
+| 8 | 5 | 1 | 249,000 | 73 | 67% |
+| 24 | 5 | 1 | 249,000 | 140 | 49% |
+| 24 | 5 | 2 | 274,000 | 11 to 33 | 67% |
+| 8 | 3 | 1 | 257,000 | 73 | 50% |
+| 24 | 3 | 2 | All | 4.3 to 4.9 | 58% |
+
+From four commands per datagram on, the limit is no longer the tunnel's thread but each flow, which carries about 75 MB/s. Each of the probe's threads has its own connections.
+
+**Faults,** in one run of 60 s at 60,000/s: a power loss of the leader, a partition of two voters with the leader from the other three, a power loss of all five, and a leader that only receives. A power loss drops the
+writes that were not synced, and the marker was deleted as in a reboot. All four gateways verified their 4.6 million commands, and the five replicas had equal checksums. Commits stopped for 4.3 s when all five restarted.
