@@ -35,3 +35,15 @@ with them, in 160 MB: four times the peak rate or more. A live `tail --results` 
 - **Python.** A second ledger in Python would have to follow every rule and snapshot version. A binding to the C
   library would end the pure package. It runs the executable instead, and decodes 245,000 lines/s. Because a pipe can
   cut between two lines of one index, an expiry says whether it is the last.
+
+## Rates of the finished commands
+
+On a busy 32-core virtual machine, for 2.6 million commands of `workloads/peak.toml` over 500,000 accounts, with the
+files on tmpfs and the output to `/dev/null`. Three runs, and one of Python's first million.
+
+| Command | Time | Rate |
+|---|---|---|
+| `read-archive` | 1.1 to 1.2 s | 2.1 to 2.4 million/s |
+| `read-archive --results` | 1.5 to 2.0 s, in 160 MB | 1.3 to 1.7 million/s |
+| `AuditSubscription` | | 245,000/s |
+| `ledger list --config` | 0.24 to 0.38 s | |

@@ -52,3 +52,17 @@ window after each stall. The default of 100,000 rows/s is a guess.
 On a busy host, a load at that rate raised the p99 of the peak by 1.8 and 2.0 times, and at 30,000 rows/s by 1.5, 1.7 and 2.7 times. The goal is 1.5.
 In a first pair of runs, the p99 was 70 ms without the load and 8 ms with it. The noise thus exceeds the effect of the rate, so the default stays.
 No authorization was refused.
+
+## The finished command beside the peak
+
+These figures are from `scripts/measure_clearing.py --directory DIRECTORY shared idle`. The five replicas shared one disk of a 32-core virtual
+machine. Each row of latencies is one pair of runs of 4 s, beside 300,000 card requests/s and at the default rate.
+
+| Steal time of the pair, s | Rows/s | p99 without a load, ms | With a load, ms |
+|---|---|---|---|
+| 0.2 | 97,000 | 1.13 | 1.31 |
+| 0.6 | 95,000 | 2.16 | 1.46 |
+
+No request was refused in those. In three pairs on a host with 43 to 51 s of steal time, the p99 was 26 to 68 ms without a load and 29 to 65 ms with one, and one load coincided with 46,180 misses.
+
+Without other clients, ten million rows with hold keys (396 MB) took 7.6 s in one run on that noisy host. Validation alone took 1.8 s.

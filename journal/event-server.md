@@ -72,3 +72,34 @@ The profile showed stalls at 16-byte loads of values that had just been stored, 
 without `vzeroupper`. So the first row gained little until that was fixed, and the separate stores only moved the stall. A thread for building blocks was not needed.
 
 A group without committed offsets starts in 120 to 170 ms. In librdkafka's debug log, the server's answers up to `OffsetFetch` took 7 ms in all, and the client then waited 100 ms before it sent `ListOffsets`.
+
+## Lookups among 100 million events
+
+`build/release/tests/benchmark/history_benchmark --directory D` stores 100,000,000 events of card purchases, and then times 1,000 random lookups of each kind, without the network.
+In one run on an overloaded 32-core virtual machine, the events took 21.9 GiB and the index 5.2 GiB, and it indexed 322,000 commands/s.
+
+| Lookup | Cached, p50 and p99 | After emptying the page cache |
+|---|---|---|
+| A message or a hold | 0.25 and 6.2 ms | 1.0 and 14 ms |
+| The newest 100 events of an account | 2.0 and 12 ms | 7.3 and 81 ms |
+
+## Rates and lag of 0.4.0
+
+Three runs on a 32-core AMD EPYC virtual machine that also ran three replicas and the load generator, with commands of about 290 bytes and the events on a virtual disk:
+
+```sh
+scripts/measure_events.py workloads/card-day.toml --directory /var/tmp --rate 306000 --history --consumers 4 --lag
+scripts/measure_events.py workloads/capacity.toml --directory /var/tmp --rate 1230000
+```
+
+| Measurement | Result |
+|---|---|
+| 1,200,000 version 2 commands/s, without the history | Keeps up: 503 MB/s, 1.2 to 1.3 cores |
+| 300,000 card commands/s, with the history and a group of four | Keeps up: 457,000 events/s, 209 MB/s, 5.6 to 6.0 cores |
+| From log time to a Python consumer, in those runs | p50 3.3, 3.4 and 5.2 ms; p99 23 to 28 ms |
+| The same with only `--lag`, one run | p50 1.2 ms, p99 5.3 ms, 0.8 cores |
+| Each member's share of the bytes | 22 to 28% |
+| A new kcat's first event | 40 to 53 ms, in at most 16 MiB. With a new group, 113 to 179 ms, which include a wait of 100 ms inside librdkafka. |
+
+The hypervisor stole 0.04 to 3.5 s of CPU time in each run. On a host where it stole 26 to 94 s, the server fell behind at 770,000 to 940,000 commands/s, and the median lag
+was 58 to 178 ms with the history and 8 ms without.

@@ -89,7 +89,7 @@ With a real-time process on each CPU, two runs of the previous build had 2 and 3
 
 **The failed requests were probably not the handover's.** I expected them to end with it. The previous build failed 308,197 requests, evenly over six seconds without an election. This build failed up to
 312,092 without any handover, and the default 366,191 in one of four runs. All were `queue_full`: an overload that lasts while the host lacks the capacity. All four runs with over 20 s of steal time had
-one, and one of the five with less. The original run kept no logs, so its cause remains an inference. [The manual](../docs/operations/handover.md#measurements) has the runs.
+one, and one of the five with less. The original run kept no logs, so its cause remains an inference. [The last section](#the-finished-feature-at-the-peak) has the runs.
 
 ## Sites
 
@@ -104,7 +104,7 @@ one, and one of the five with less. The original run kept no logs, so its cause 
 The distance adds only its round trip to the median. The p99.99 misses the round trip plus 250 µs, as it missed 250 µs without sites in the same hour, at 934.
 On the noisy host, 44 s without a follower's site caused no election either.
 
-To separate the product from the emulation, the same layout ran with a round trip of 0 and of 1 ms; [the manual](../docs/operations/sites.md#measurements) has the figures. Without any distance the
+To separate the product from the emulation, the same layout ran with a round trip of 0 and of 1 ms; [sites.md](sites.md#latency-with-sites-1-ms-apart) has the figures. Without any distance the
 p99.99 is already 246 µs, and 326 with a site lost, so the target leaves the distance nothing. The emulation and the batch interval together add 11 µs to the median. Most of the earlier 2.4 ms was steal time.
 
 ## Failures of the simulator's scenarios with sites
@@ -117,3 +117,34 @@ Two scenarios had failed when sites added one periodic frame. Sweeps over seeds 
 
 Seed 3700959, replayed on the commit that it failed on, was a fault of the checker. The cluster rightly refused with two of its three voters wiped. The
 third still listed five, and the checker counted two removed replicas among them as intact.
+
+## The finished feature at the peak
+
+The slowest request of each fault at the [peak](../docs/reference/performance.md), with five replicas and the generator on one 32-core AMD EPYC virtual machine.
+Storage is `emulated`, which is not durable. Each row is from one run, with under 0.2 s of steal time, or 2 s for the last.
+
+```sh
+flatlog bench --workload workloads/fault-leader-partition.toml --directory /dev/shm --profile emulated --set handover_timeout_us=1000
+```
+
+| Fault | `handover_timeout_us` | Slowest request, ms |
+|---|---|---|
+| The leader is cut off | 1000 | 3.2, 3.4, 3.4 |
+| | 0 | 59.8, 60.8, 62.3 |
+| The leader pauses for 40 ms | 1000 | 3.2 five times, and 3.5 |
+| | 0 | 41.3 to 41.7 for four pauses, without an election |
+| The leader is killed, with 6,000 connections and none on standby | 0 | 10.8, 12.0 |
+
+One run of 240 s at the peak without faults, with `handover_timeout_us = 1000` and 1.8 s of steal time, had no handover and no miss. A successor was named in all 122 samples.
+The client's p50 / p99 / p99.99 were 94 / 184 / 512 µs. Longer runs are not measured.
+
+Those 2,000 sessions share at most 250 event loops. The new leader sends one notice per loop, so separate gateways take longer.
+
+For noise, a real-time process on each CPU took it for 1 to 40 ms, on average 60 ms after the last time. The runs had 4 or 6 s of the peak and no other fault:
+
+| `handover_timeout_us` | Handovers | Steal time, s | Slowest request, ms | Requests refused with `queue_full` |
+|---|---|---|---|---|
+| 0 | | 0.3, 9, 14, 32 | 620, 357, 377, 207 | 0, 0, 0, 366,191 |
+| 1000 | 0, 0, 0, 0 | 4, 9, 22, 26 | 453, 603, 430, 391 | 7,989, 0, 312,092, 282,864 |
+
+The refusals come from the [overload control](../docs/internals/architecture.md#overload), mostly when the hypervisor also took much of the CPU time. Four runs do not show that both settings refuse equally often.

@@ -26,6 +26,13 @@ Only the chosen ones were built.
 ## Results
 
 On three real processes at 5,000 commands/s, one run named all five causes, with their replicas, and a failover. The client's fault was a pause of its process. Beside two voters of
-0.3.0, a paused leader was named, and paused followers were `unknown`. [The manual](../docs/operations/stalls.md#cost) has the cost.
+0.3.0, a paused leader was named, and paused followers were `unknown`. [The last section](#the-cost-at-the-peak) has the cost.
 
 Not built: a trace file, run-queue delays and page faults per stall, and the timing of queries.
+
+## The cost at the peak
+
+At the [peak](../docs/reference/performance.md) on `emulated`, which is not durable, the recorder's functions had 1.4% of the samples of the leader's spinning sequencer thread in `perf record`, and
+under 0.1% of a follower's. On a 32-core AMD EPYC virtual machine, the quietest runs of `workloads/peak.toml`'s traffic had a p50 of 98 and 102 µs with it, and 106, 109 and
+112 µs without. On a host that lost a quarter of its CPU time, p50 was 135, 155 and 198 µs with it, and 117 to 124 without. So the cost is not established.
+`--set stall_threshold_us=0` repeats the comparison.

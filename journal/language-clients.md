@@ -90,3 +90,50 @@ At a load average of 60, runs of one variant differed by a factor of two, so the
 Splitting the 5 s deadline between addresses would delay every dial by seconds, and a subscriber gives up sooner. Racing whole
 handshakes could open two peer connections, of which the loser might replace the winner at the other end. So C++ races only
 the TCP connects, 100 ms apart, and remembers which address to start with.
+
+## The clients of 0.4.0
+
+One process and one session send 64-byte deposits, and check every result. Each interface has three runs of 2 s, after
+1 s of warm-up. The machine is a 32-core AMD EPYC virtual machine. The three replicas had their logs on tmpfs and used
+plaintext on loopback, so the figures compare clients and are not durable commit times.
+
+```sh
+flatlog cluster --directory /dev/shm/demo --replicas 3 --set allow_volatile_storage=true --set segment_count=8 &
+taskset -c 16-24 scripts/benchmark_clients.sh /dev/shm/demo/cluster.toml                 # generator_cpus of cluster.toml
+taskset -c 16-24 scripts/benchmark_clients.sh /dev/shm/demo/cluster.toml 200000 20000    # at fixed rates
+```
+
+### Throughput
+
+Each caller submits its next deposit when it has the result of the last. The figures are the ranges of the runs. In C, up to
+14 submits of a run found the window full; no other command failed. [Python](python-client.md#the-rates-of-040) has its own table.
+
+| Callers | Commands/s | p50 (µs) | p99 (µs) | p50 with one caller (µs) |
+|---|---|---|---|---|
+| C, one thread with 256 in flight, default options and flags | 1,010,000 to 1,170,000 | 197 to 240 | 400 to 412 | 84 to 98 |
+| Go, 2,000 goroutines in `ExecuteCommand` | 741,000 to 768,000 | 2,205 to 2,268 | 6,643 to 7,009 | 121 to 138 |
+| Java, 200 threads in `executeCommand` | 254,000 to 333,000 | 586 to 773 | 999 to 1,407 | 110 to 115 |
+
+### Latency at fixed rates
+
+Deposits are due at fixed intervals, whether or not earlier ones were answered. A latency runs from that instant until the
+application has its result. Each figure is the median of the runs; no command failed.
+
+| At 200,000 commands/s | Interface | p50 (µs) | Highest p50 (µs) | p99 (µs) |
+|---|---|---|---|---|
+| One thread submits and spins on the poll | C++ `EventLoop` | 57 | 59 | 135 |
+| | Java `EventLoop` | 59 | 60 | 129 |
+| | Go `EventLoop` | 56 | 62 | 135 |
+| One thread submits, and another sleeps in the poll | C | 68 | 68 | 170 |
+| | Java `Client` | 76 | 86 | 978 |
+| | Go `Client` | 100 | 132 | 4,766 |
+
+| At 20,000 commands/s | Interface | p50 (µs) | Highest p50 (µs) | p99 (µs) |
+|---|---|---|---|---|
+| One thread submits and spins on the poll | C++ `EventLoop` | 30 | 35 | 102 |
+| One thread submits, and another sleeps in the poll | C | 59 | 63 | 153 |
+| | Java `Client` | 62 | 64 | 164 |
+| | Go `Client` | 72 | 74 | 245 |
+
+Waking a sleeping thread costs about 30 µs on this machine, in any language. A `Client` also allocates for each command,
+and in Go it wakes a second goroutine. Use an `EventLoop` where the tail matters.

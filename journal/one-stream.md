@@ -56,3 +56,20 @@ the log timestamp had a p50 of 504, 487 and 461 µs before, and 496, 505 and 468
 
 `StreamCursor` verifies the chain, `SourceSelector` has one `SourceState` per node, and the pure `classify_outage` decides what follows
 a failed pass. The simulator's traces of 40 seeds were identical before and after it.
+
+## Replay rates of 0.4.0
+
+One subscriber over loopback, with entries of 336 bytes on average, on a busy 32-core virtual machine. Measured with
+`build/release/tests/benchmark/subscriber_benchmark --config cluster.toml --from 1`; without `--from` it measures the lag.
+
+| Entries are in | Million commands/s |
+|---|---|
+| The ring | 5.2 to 9.3 |
+| The log, on tmpfs | 2.3 to 3.5 |
+| An archive in the page cache, and then the log (`--archive`) | 2.8 to 3.1 |
+| The log, on a virtual disk that reads 1.0 to 1.1 GB/s | 2.0 to 2.5 |
+| The log, on a virtual disk that reads 2.5 GB/s | 3.7 to 4.1 |
+
+Finding a [time](../docs/guide/consuming.md#where-to-start) among 3 million commands takes 0.1 to 0.2 s. Each disk row is four replays, of 0.8 and 2.9 million commands, from one replica with a 16 MiB ring on an idle machine.
+For subscribers a node reads ahead, one read of 8 × `transfer_size_kib` at a time. That can saturate its disk, so
+replay long histories from an observer.

@@ -91,3 +91,18 @@ That is one comparison, because the series reached its time limit, and the very 
 
 Not changed: a short subscription takes 2 to 10 ms, and a short `flatlog tail` 13 to 27 ms, of which `flatlog --help`
 alone takes 9 ms.
+
+## The rates of 0.4.0
+
+Ranges of three runs with Python 3.11 and the default options, on the cluster and with the command of the
+[C client's measurements](language-clients.md#the-clients-of-040). Every result is checked. Subscriptions and `flatlog tail` include connecting;
+`flatlog tail` also starts a process and writes JSON to `/dev/null`.
+
+| | 10 commands of 64 bytes | 200,000 of 64 bytes | 100,000 of 512 bytes |
+|---|---|---|---|
+| `execute_commands` | 0.2 ms | 565,000 to 915,000/s | 467,000 to 546,000/s |
+| `Subscription` | 6 to 8 ms | 1,130,000/s | 811,000 to 911,000/s |
+| `flatlog tail` | 12 to 18 ms | 1,410,000 to 2,160,000/s | 1,040,000 to 1,090,000/s |
+
+One command at a time took 111 to 147 µs at p50 and 175 to 216 µs at p99. The interpreter limits the bulk rates, so use
+more processes for more.

@@ -27,3 +27,22 @@ Refusing votes by priority was not considered further: it would block the only c
 `cluster.toml` stays identical everywhere.
 
 **Tests.** `SiteScenario`, `PlacementTest`, `SiteSourcesTest`, and the random runs from seed 700,000.
+
+## Latency with sites 1 ms apart
+
+`workloads/sites.toml` [benchmarks](../docs/operations/benchmarking.md) 2 + 2 + 1 voters that are 1 ms apart, and cuts off one site at a time. These are 7 s of its traffic on `emulated`, which is not
+durable, on one 32-core AMD EPYC virtual machine. Each row is the quietest of three runs; the others had up to 30 s of steal time, and a p99.99 of up to 67 ms.
+
+| Round trip between sites | Case | Steal time of the run, s | p50 / p99 / p99.9 / p99.99, µs |
+|---|---|---|---|
+| 0 | No fault | 0.06 | 95 / 184 / 215 / 246 |
+| 0 | A follower's site of two voters is cut off | 0.06 | 102 / 201 / 255 / 326 |
+| 1 ms | No fault | 9.5 | 1,147 / 1,262 / 1,311 / 1,425 |
+| 1 ms | A follower's site of two voters is cut off | 9.5 | 1,204 / 2,179 / 4,719 / 5,931 |
+
+The distance adds 52 µs more than its round trip to the median, and 179 µs to the p99.99. Of the 52, about 11 lie between the append and the commit, where the emulated delay and the
+[spacing of batches](../docs/internals/replication.md#batches) are. The rest is in the workers and the generator. With a site of two voters lost, every commit needs all three others, so no stall of theirs is hidden.
+
+In one run at the peak with 2.7 s of steal time, a follower's site of two voters was cut off for 300 s, at a round trip of 1 ms. It had no election and no miss. Its p50 / p99 / p99.9 / p99.99
+were 1,147 / 1,278 / 1,368 / 5,702 µs, and the slowest request took 13 ms. The median second had a p99.99 of 1,401 µs, and `flatlog stalls` named 7 follower pauses of up to 9 ms. The two voters
+caught up 4.9 and 6.2 s after the partition ended.

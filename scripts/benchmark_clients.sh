@@ -1,7 +1,7 @@
 #!/bin/bash
 # Usage: benchmark_clients.sh CLUSTER_TOML [RATE...]
 # Loads a running ledger cluster from each language in turn, three times: at each rate or, without rates, as fast as it
-# answers. docs/guide/c.md has the method.
+# answers. docs/reference/performance.md#clients has the method.
 set -euo pipefail
 config_path=$(realpath "${1:?usage: $0 CLUSTER_TOML [RATE...]}")
 source "$(dirname "$0")/common.sh"

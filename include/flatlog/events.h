@@ -67,7 +67,7 @@ class EventPublisher {
 // id. `type` outlives it.
 std::unique_ptr<EventPublisher> create_result_publisher(const StateMachineType& type);
 
-// docs/guide/events.md describes each as an option of `flatlog events serve`.
+// `flatlog events --help` describes each as an option.
 struct EventServerOptions {
   std::filesystem::path config_path;
   std::filesystem::path directory;

@@ -8,7 +8,7 @@ namespace flatlog {
 inline constexpr Term kMaxNonVoterTermStep = Term{1} << 26;
 
 // Returns whether `sender_id` may affect this replica with `frame`, which has at least the fixed size of its type.
-// `live_leader_id` is 0 if this replica neither leads nor hears a leader. docs/operations/security.md has the rules.
+// `live_leader_id` is 0 if this replica neither leads nor hears a leader.
 bool is_sender_authorized(const RaftContext& context, ReplicaId sender_id, Bytes frame, ReplicaId live_leader_id);
 
 // The further condition for a sender with a learner's certificate. It can only answer a leader that does not count it,
