@@ -274,7 +274,7 @@ bool ClientSession::append_channel_request() {
     return true;
   const auto payload = append_session_request(RequestType::kOpenDatagramChannel, sizeof(OpenChannelRequest));
   if (!payload) return false;
-  store_struct(*payload, OpenChannelRequest{handle_.index});
+  store_struct(*payload, OpenChannelRequest{handle_.index, kAcceptsBundlesFlag});
   is_channel_request_pending_ = true;
   return true;
 }

@@ -49,6 +49,7 @@ void DatagramChannel::open_channel(std::uint64_t channel_id, const Connection& c
 void DatagramChannel::adopt_channel(const StandbyChannel& standby, const Connection& connection) {
   packet_number_ = StandbyChannel::kPingPacketNumber;
   is_validated_ = is_awaiting_new_leader_ = standby.is_validated();
+  accepts_bundles_ = standby.accepts_bundles();
   open_channel(standby.get_channel_id(), connection);
 }
 
@@ -56,6 +57,7 @@ void DatagramChannel::close_channel() {
   channel_id_ = 0;
   keys_ = {};
   is_validated_ = false;
+  accepts_bundles_ = false;
   is_awaiting_new_leader_ = false;
   packet_number_ = 0;
   first_number_ = next_number_ = first_sampled_number_ = 1;
@@ -110,8 +112,8 @@ PacketHeader DatagramChannel::make_packet_header() {
 }
 
 void DatagramChannel::queue_packet(Socket socket) {
-  context_.datagrams.queue_packet(socket, remote_, keys_.sending, make_packet_header(),
-                                  std::exchange(body_size_bytes_, 0));
+  context_.datagrams.queue_packet(socket, {.remote = remote_, .accepts_bundles = accepts_bundles_}, keys_.sending,
+                                  make_packet_header(), std::exchange(body_size_bytes_, 0));
 }
 
 void DatagramChannel::send_ping() { context_.datagrams.send_ping(remote_, keys_.sending, make_packet_header()); }
@@ -124,6 +126,7 @@ Bytes DatagramChannel::receive_packet(const Datagram& datagram) {
   }
   const std::optional<Bytes> body = open_packet(context_.datagrams.get_cipher(), keys_.receiving, datagram.bytes);
   if (!body) return {};
+  accepts_bundles_ = confirms_bundles(datagram.bytes);
   if (!std::exchange(is_validated_, true)) context_.datagram_timers.cancel_timer(*this);
   return *body;
 }

@@ -98,6 +98,7 @@ class DatagramChannel : public TimerNode {
   IpEndpoint remote_;
   PacketKeys keys_;
   bool is_validated_ = false;
+  bool accepts_bundles_ = false;
   bool is_awaiting_new_leader_ = false;  // From adopt_channel until the first reply.
   std::uint64_t packet_number_ = 0;
   std::size_t body_size_bytes_ = 0;  // Of the packet that is being filled.

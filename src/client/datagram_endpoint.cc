@@ -16,33 +16,28 @@ constexpr double kMaxTimeoutFactor = 4;
 }  // namespace
 
 DatagramEndpoint::DatagramEndpoint(Network& network, Poller& poller, std::uint64_t first_poller_token)
-    : sockets_(network.create_client_sockets(2)),
-      cipher_(network.create_packet_cipher()),
-      input_buffers_(kBatchSize),
-      output_buffers_(kBatchSize) {
+    : sockets_(network.create_client_sockets(2)), cipher_(network.create_packet_cipher()), input_buffers_(kBatchSize) {
   poller.add_sockets(*sockets_, first_poller_token);
 }
 
-void DatagramEndpoint::queue_packet(Socket socket, const IpEndpoint& remote, const PacketKey& key,
+void DatagramEndpoint::queue_packet(Socket socket, const PacketRoute& route, const PacketKey& key,
                                     const PacketHeader& header, std::size_t body_size_bytes) {
-  CHECK(output_count_ == 0 || socket == output_socket_);
+  CHECK(output_->is_empty() || socket == output_socket_);
   output_socket_ = socket;
-  output_[output_count_] = {seal_packet(cipher_.get(), key, header, output_buffers_[output_count_], body_size_bytes),
-                            remote};
-  if (++output_count_ == output_.size()) flush_packets();
+  output_->add_packet(route, cipher_.get(), key, header, body_size_bytes);
+  if (output_->is_full()) flush_packets();
 }
 
 // It has the maximum size, so that a path that drops large datagrams is not used.
 void DatagramEndpoint::send_ping(const IpEndpoint& remote, const PacketKey& key, const PacketHeader& header) {
   std::ranges::fill(get_next_body(), std::byte{0});
-  queue_packet(Socket::kFirstTransmission, remote, key, header, kMaxPacketBodyBytes);
+  queue_packet(Socket::kFirstTransmission, {remote}, key, header, kMaxPacketBodyBytes);
   flush_packets();
 }
 
 void DatagramEndpoint::flush_packets() {
-  if (output_count_ == 0 || (is_batching_ && output_count_ < output_.size())) return;
-  sockets_->send_datagrams(static_cast<std::size_t>(output_socket_),
-                           std::span(output_).first(std::exchange(output_count_, 0)));
+  if (output_->is_empty() || (is_batching_ && !output_->is_full())) return;
+  sockets_->send_datagrams(static_cast<std::size_t>(output_socket_), output_->take_datagrams());
 }
 
 std::span<const Datagram> DatagramEndpoint::receive_packets(Socket socket, std::size_t max_count) {

@@ -5,7 +5,7 @@
 
 #include "base/units.h"
 #include "io/network.h"
-#include "io/packet.h"
+#include "io/packet_batch.h"
 
 namespace flatlog {
 
@@ -24,8 +24,8 @@ class DatagramEndpoint {
   [[nodiscard]] PacketCipher* get_cipher() const { return cipher_.get(); }
 
   // Returns the body of the packet that the next queue_packet completes.
-  [[nodiscard]] MutableBytes get_next_body() { return get_packet_body(output_buffers_[output_count_]); }
-  void queue_packet(Socket socket, const IpEndpoint& remote, const PacketKey& key, const PacketHeader& header,
+  [[nodiscard]] MutableBytes get_next_body() { return output_->get_next_body(); }
+  void queue_packet(Socket socket, const PacketRoute& route, const PacketKey& key, const PacketHeader& header,
                     std::size_t body_size_bytes);
   void flush_packets();
   // The packets that `send` flushes leave together afterwards. Precondition: they use one socket.
@@ -50,10 +50,8 @@ class DatagramEndpoint {
   std::unique_ptr<DatagramSockets> sockets_;
   std::unique_ptr<PacketCipher> cipher_;
   std::vector<PacketBuffer> input_buffers_;
-  std::vector<PacketBuffer> output_buffers_;
   std::array<Datagram, kBatchSize> input_;
-  std::array<Datagram, kBatchSize> output_;
-  std::size_t output_count_ = 0;
+  std::unique_ptr<PacketBatch<kBatchSize>> output_ = std::make_unique<PacketBatch<kBatchSize>>();
   bool is_batching_ = false;
   Socket output_socket_ = Socket::kFirstTransmission;
   Nanoseconds smoothed_ns_ = 0;

@@ -299,12 +299,13 @@ class PollingEventLoop final : public EventLoop {
     has_read_backlog_ |= datagrams.size() == max_count;
     has_unread_datagrams_ |= datagrams.size() == max_count &&
                              datagrams.back().arrival_time_ns < context_.datagram_timers.get_next_deadline();
-    for (const Datagram& datagram : datagrams) {
-      const std::optional<PacketHeader> header = peek_packet_header(datagram.bytes);
-      if (header && header->client_token < sessions_.size()) {
-        sessions_[header->client_token]->handle_datagram(datagram, socket);
-      }
-    }
+    const auto handle_packet = [&](const Datagram& packet) {
+      const std::uint32_t session_index = load_struct<PacketHeader>(packet.bytes).client_token;
+      if (session_index < sessions_.size()) sessions_[session_index]->handle_datagram(packet, socket);
+    };
+    context_.datagrams.batch_packets([&] {
+      for (const Datagram& datagram : datagrams) visit_packets(datagram, handle_packet);
+    });
   }
 
   void run_timers() {
@@ -313,11 +314,13 @@ class PollingEventLoop final : public EventLoop {
       if (request == nullptr) break;
       request->session->handle_request_timeout(*request);
     }
-    for (std::size_t count = 0; count < kMaxSessionTimersPerStep; ++count) {
-      ClientSession* session = context_.session_timers.pop_expired(context_.now_ns);
-      if (session == nullptr) break;
-      session->handle_timer();
-    }
+    context_.datagrams.batch_packets([this] {
+      for (std::size_t count = 0; count < kMaxSessionTimersPerStep; ++count) {
+        ClientSession* session = context_.session_timers.pop_expired(context_.now_ns);
+        if (session == nullptr) break;
+        session->handle_timer();
+      }
+    });
     for (std::size_t count = 0; count < kMaxSessionTimersPerStep && !has_unread_datagrams_; ++count) {
       const DatagramChannel* channel = context_.datagram_timers.pop_expired(context_.now_ns);
       if (channel == nullptr) break;

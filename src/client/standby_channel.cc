@@ -12,7 +12,7 @@ struct OpenChannelFrame {
 
 bool StandbyChannel::send_request(Connection& connection, std::uint32_t client_token) {
   is_requested_ = true;
-  const OpenChannelFrame frame{.request = {client_token}};
+  const OpenChannelFrame frame{.request = {client_token, kAcceptsBundlesFlag}};
   return connection.write_bytes(view_bytes(frame)).size_bytes == sizeof(frame);
 }
 
@@ -43,6 +43,7 @@ void StandbyChannel::receive_packet(const Datagram& datagram, const Connection& 
   is_validated_ =
       open_packet(endpoint.get_cipher(), connection.derive_packet_keys(channel_id_).receiving, datagram.bytes)
           .has_value();
+  accepts_bundles_ = is_validated_ && confirms_bundles(datagram.bytes);
 }
 
 }  // namespace flatlog

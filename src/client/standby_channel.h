@@ -20,6 +20,7 @@ class StandbyChannel {
   // 0 unless it is open.
   [[nodiscard]] std::uint64_t get_channel_id() const { return channel_id_; }
   [[nodiscard]] bool is_validated() const { return is_validated_; }
+  [[nodiscard]] bool accepts_bundles() const { return accepts_bundles_; }
 
   // Each of these returns false if `connection` is of no further use.
   bool send_request(Connection& connection, std::uint32_t client_token);
@@ -37,6 +38,7 @@ class StandbyChannel {
   std::uint8_t reply_size_bytes_ = 0;
   bool is_requested_ = false;
   bool is_validated_ = false;
+  bool accepts_bundles_ = false;
   std::uint64_t channel_id_ = 0;
 };
 

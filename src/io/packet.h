@@ -32,12 +32,6 @@ MutableBytes seal_packet(PacketCipher* cipher, const PacketKey& key, const Heade
   return buffer.first(size_bytes + sizeof(PacketCipher::Tag));
 }
 
-// The header is not authentic until open_packet succeeds.
-inline std::optional<PacketHeader> peek_packet_header(Bytes packet) {
-  if (packet.size() < sizeof(PacketHeader)) return std::nullopt;
-  return load_struct<PacketHeader>(packet);
-}
-
 // Decrypts the body in place, and returns it if the packet is authentic. Precondition: it has a header.
 inline std::optional<Bytes> open_packet(PacketCipher* cipher, const PacketKey& key, MutableBytes packet) {
   const MutableBytes rest = packet.subspan(sizeof(PacketHeader));

@@ -13,10 +13,14 @@ inline constexpr std::size_t kMaxDatagramBytes = 1400;
 inline constexpr std::uint32_t kChannelNumberLimit = 1U << 24U;
 // Requests from PacketHeader::min_request_number on that a client may have sent.
 inline constexpr std::uint32_t kMaxRequestSpan = 256;
+// In place of a channel id, it starts a datagram with the packets of several channels.
+inline constexpr std::uint64_t kBundleMarker = 0;
+// The client sets it in OpenChannelRequest::flags, and the node confirms it in each packet. Both may then send bundles.
+inline constexpr std::uint32_t kAcceptsBundlesFlag = 1;
 
 struct OpenChannelRequest {
   std::uint32_t client_token = 0;  // Any value.
-  std::uint32_t reserved = 0;
+  std::uint32_t flags = 0;
 };
 
 struct OpenChannelResult {
@@ -27,9 +31,10 @@ struct OpenChannelResult {
 // request's number minus min_request_number. A packet without frames is a ping, or the answer to one.
 struct PacketHeader {
   std::uint64_t channel_id = 0;
-  std::uint64_t packet_number = 0;       // Unique among the sender's packets of the channel.
-  std::uint32_t client_token = 0;        // From the node: OpenChannelRequest::client_token.
-  std::uint32_t min_request_number = 0;  // From the client: it waits for no request below this number.
+  std::uint64_t packet_number = 0;  // Unique among the sender's packets of the channel.
+  std::uint32_t client_token = 0;   // From the node: OpenChannelRequest::client_token.
+  // From the client: it waits for no request below this number. From the node: the channel's flags.
+  std::uint32_t min_request_number = 0;
 };
 static_assert(sizeof(PacketHeader) == 24);
 

@@ -62,9 +62,10 @@ std::vector<ReplyHeader> RawDatagramClient::collect_replies(Nanoseconds duration
   std::vector<ReplyHeader> replies;
   PacketBuffer buffer{};
   for (Datagram datagram{buffer}; sockets_->receive_datagrams(0, {&datagram, 1}) == 1; datagram = {buffer}) {
-    const std::optional<PacketHeader> header = peek_packet_header(datagram.bytes);
-    std::optional<Bytes> body = header ? open_packet(cipher_.get(), keys_.receiving, datagram.bytes) : std::nullopt;
-    if (!body || !header || header->channel_id != channel_id_ || header->client_token != kClientToken) {
+    const auto header = load_struct<PacketHeader>(datagram.bytes);
+    std::optional<Bytes> body = open_packet(cipher_.get(), keys_.receiving, datagram.bytes);
+    if (!body || header.channel_id != channel_id_ || header.client_token != kClientToken ||
+        header.min_request_number != 0) {
       throw Violation(fmt::format("invalid packet from the node: size_bytes={}", datagram.bytes.size()));
     }
     if (body->empty()) replies.emplace_back();

@@ -97,11 +97,14 @@ void SimulatedClient::poll_loop() {
 // The simulated cipher does not encrypt.
 void SimulatedClient::record_datagram(std::size_t socket_index, Bytes datagram) {
   const bool is_retransmission = socket_index == static_cast<std::size_t>(DatagramEndpoint::Socket::kRetransmission);
-  Bytes body =
-      datagram.subspan(sizeof(PacketHeader), datagram.size() - sizeof(PacketHeader) - sizeof(PacketCipher::Tag));
-  for (Bytes frame; !(frame = take_packet_frame(body, sizeof(RequestHeader), kMaxRequestBytes)).empty();) {
-    history_.record_datagram_request(frame.subspan(sizeof(RequestHeader)), is_retransmission);
-  }
+  PacketBuffer buffer;
+  copy_bytes(buffer, datagram);
+  visit_packets({MutableBytes(buffer).first(datagram.size())}, [&](const Datagram& packet) {
+    Bytes body = get_packet_body(packet.bytes);
+    for (Bytes frame; !(frame = take_packet_frame(body, sizeof(RequestHeader), kMaxRequestBytes)).empty();) {
+      history_.record_datagram_request(frame.subspan(sizeof(RequestHeader)), is_retransmission);
+    }
+  });
 }
 
 void SimulatedClient::record_completion(const Completion& completion) {

@@ -336,9 +336,8 @@ void ClientAgent::open_datagram_channel(Slot& slot, const RequestHeader& request
   }
   slot.channel_budget_time_ns = budget_time_ns;
   slot.has_datagram_channel = true;
-  const OpenChannelResult result{
-      shared_.datagram_channels->open_channel(get_channel_slot_index(slot), *slot.connection, slot.token,
-                                              load_struct<OpenChannelRequest>(payload).client_token)};
+  const OpenChannelResult result{shared_.datagram_channels->open_channel(
+      get_channel_slot_index(slot), *slot.connection, slot.token, load_struct<OpenChannelRequest>(payload))};
   answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(result));
 }
 

@@ -1,7 +1,6 @@
 #include "node/frontend/datagram_channel_table.h"
 
 #include "base/prefetch.h"
-#include "protocol/datagram_messages.h"
 
 namespace flatlog {
 namespace {
@@ -18,7 +17,7 @@ DatagramChannelTable::DatagramChannelTable(Arena& arena, std::size_t slot_count,
 }
 
 std::uint64_t DatagramChannelTable::open_channel(std::size_t slot_index, const Connection& connection,
-                                                 std::uint64_t connection_token, std::uint32_t client_token) {
+                                                 std::uint64_t connection_token, const OpenChannelRequest& request) {
   Slot& slot = slots_[slot_index];
   const std::uint64_t generation = ++slot.generation;
   const std::uint64_t channel_id = generation << kSlotIndexBits | slot_index;
@@ -27,8 +26,9 @@ std::uint64_t DatagramChannelTable::open_channel(std::size_t slot_index, const C
   slot.info.store({channel_id,
                    connection_token,
                    info.identity,
-                   client_token,
+                   request.client_token,
                    info.withheld_roles,
+                   static_cast<std::uint8_t>(request.flags & kAcceptsBundlesFlag),
                    {},
                    info.remote.host,
                    info.local.host,

@@ -7,6 +7,7 @@
 #include "base/arena.h"
 #include "base/seqlock.h"
 #include "io/network.h"
+#include "protocol/datagram_messages.h"
 
 namespace flatlog {
 
@@ -17,7 +18,8 @@ struct DatagramChannelInfo {
   std::uint64_t identity = 0;
   std::uint32_t client_token = 0;
   std::uint8_t withheld_roles = 0;
-  std::array<std::uint8_t, 3> reserved_bytes{};
+  std::uint8_t flags = 0;  // Those of its OpenChannelRequest that this node supports.
+  std::array<std::uint8_t, 2> reserved_bytes{};
   IpAddress remote_host{};
   IpAddress local_host{};
   PacketKeys keys;
@@ -36,7 +38,7 @@ class DatagramChannelTable {
 
   // Replaces the slot's channel, and returns the new id.
   std::uint64_t open_channel(std::size_t slot_index, const Connection& connection, std::uint64_t connection_token,
-                             std::uint32_t client_token);
+                             const OpenChannelRequest& request);
   void close_channel(std::size_t slot_index);
 
   // Lets the cache misses of a batch overlap. `channel_id` may be invalid.

@@ -14,7 +14,7 @@ constexpr Nanoseconds kSocketTimeoutNs = 6 * kMicrosecond;
 constexpr Nanoseconds kMaxSocketLagNs = 150 * kMicrosecond;
 // Replies have a backlog when each worker has this many waiting.
 constexpr std::size_t kBacklogReplyCount = 2;
-constexpr std::size_t kMaxRepliesPerPoll = 128;
+constexpr std::size_t kMaxRepliesPerPoll = 256;
 constexpr unsigned kWorkerIndexShift = 56;
 
 }  // namespace
@@ -27,17 +27,18 @@ DatagramWorker::DatagramWorker(const ReplicaView& replica, const DatagramService
       cipher_(replica.network.create_packet_cipher()),
       requests_(arena, replica.config.queue_size_bytes),
       input_buffers_(arena.allocate_array<PacketBuffer>(kMaxDatagramBatch)),
-      output_buffers_(arena.allocate_array<PacketBuffer>(kMaxDatagramBatch)),
       replies_(arena.allocate_array<DatagramReply>(kMaxRepliesPerPoll)),
+      output_(arena.allocate_array<PacketBatch<kMaxDatagramBatch>>(1).front()),
       packet_number_(std::uint64_t{worker_index} << kWorkerIndexShift) {}
 
 std::size_t DatagramWorker::poll(Nanoseconds now_ns) {
   const std::size_t own_count = receive_requests(index_, now_ns);
-  std::size_t reply_count = send_replies(own_count);
+  std::size_t reply_count = send_replies();
   std::size_t other_count = receive_from_other_socket(own_count + reply_count == 0, now_ns);
   // A second batch leaves less of a saturated thread's time to the fixed costs of its other agents.
   if (other_count == 0 && own_count == kMaxDatagramBatch) other_count = receive_requests(index_, now_ns);
-  if (other_count > 1) reply_count += send_replies(other_count);
+  if (received_count_ > 1) reply_count += send_replies();
+  received_count_ = 0;
   return own_count + other_count + reply_count;
 }
 
@@ -75,11 +76,13 @@ std::size_t DatagramWorker::receive_requests(std::size_t socket_index, Nanosecon
   for (std::size_t index = 0; index < batch.size(); ++index) batch[index] = {input_buffers_[index]};
   const std::size_t count = service_.sockets.receive_datagrams(socket_index, batch);
   for (const Datagram& datagram : batch.first(count)) {
-    if (const auto header = peek_packet_header(datagram.bytes)) service_.channels.prefetch_channel(header->channel_id);
+    visit_packets(datagram, [this](const Datagram& packet) {
+      service_.channels.prefetch_channel(load_struct<PacketHeader>(packet.bytes).channel_id);
+    });
   }
   for (Datagram& datagram : batch.first(count)) {
     if (datagram.arrival_time_ns == 0) datagram.arrival_time_ns = now_ns;
-    handle_packet(datagram);
+    visit_packets(datagram, [this](const Datagram& packet) { handle_packet(packet); });
   }
   requests_.publish_records();
   flush_packets();
@@ -90,18 +93,18 @@ std::size_t DatagramWorker::receive_requests(std::size_t socket_index, Nanosecon
   return count;
 }
 
-// Nothing answers a datagram that is not authentic, is a replay, or comes from another host than its connection.
-void DatagramWorker::handle_packet(const Datagram& datagram) {
-  const std::optional<PacketHeader> header = peek_packet_header(datagram.bytes);
-  if (!header || header->min_request_number == 0 || header->min_request_number >= kChannelNumberLimit) return;
-  const std::optional<DatagramChannelInfo> channel = service_.channels.find_channel(header->channel_id);
-  if (!channel || channel->remote_host != datagram.remote.host) return;
-  std::optional<Bytes> body = open_packet(cipher_.get(), channel->keys.receiving, datagram.bytes);
-  if (!body || !service_.channels.accept_packet_number(header->channel_id, header->packet_number)) return;
+// Nothing answers a packet that is not authentic, is a replay, or comes from another host than its connection.
+void DatagramWorker::handle_packet(const Datagram& packet) {
+  const auto header = load_struct<PacketHeader>(packet.bytes);
+  if (header.min_request_number == 0 || header.min_request_number >= kChannelNumberLimit) return;
+  const std::optional<DatagramChannelInfo> channel = service_.channels.find_channel(header.channel_id);
+  if (!channel || channel->remote_host != packet.remote.host) return;
+  std::optional<Bytes> body = open_packet(cipher_.get(), channel->keys.receiving, packet.bytes);
+  if (!body || !service_.channels.accept_packet_number(header.channel_id, header.packet_number)) return;
   Bytes frame = take_packet_frame(*body, sizeof(RequestHeader), kMaxRequestBytes);
-  if (frame.empty()) return queue_packet(*channel, datagram.remote.port, 0);
+  if (frame.empty()) return queue_packet(*channel, packet.remote.port, 0);
   for (; !frame.empty(); frame = take_packet_frame(*body, sizeof(RequestHeader), kMaxRequestBytes)) {
-    forward_request(*channel, *header, datagram, frame);
+    forward_request(*channel, header, packet, frame);
   }
 }
 
@@ -115,6 +118,7 @@ void DatagramWorker::forward_request(const DatagramChannelInfo& channel, const P
     return;
   }
   request_count_.add();
+  ++received_count_;
   const Bytes payload = frame.subspan(sizeof(RequestHeader));
   auto* record = requests_.emplace_record<RequestRecord>(payload);
   if (record == nullptr) return;
@@ -134,9 +138,9 @@ void DatagramWorker::forward_request(const DatagramChannelInfo& channel, const P
              datagram.arrival_time_ns};
 }
 
-std::size_t DatagramWorker::send_replies(std::size_t received_count) {
-  const std::size_t count =
-      service_.replies.take_replies(replies_, kBacklogReplyCount * service_.read_times.size(), received_count);
+std::size_t DatagramWorker::send_replies() {
+  const std::size_t count = service_.replies.take_replies(replies_, kBacklogReplyCount * service_.read_times.size(),
+                                                          std::exchange(received_count_, 0));
   if (count == 0) return 0;
   std::span<DatagramReply> replies = replies_.first(count);
   for (const DatagramReply& reply : replies) service_.channels.prefetch_channel(reply.channel_id);
@@ -148,7 +152,7 @@ std::size_t DatagramWorker::send_replies(std::size_t received_count) {
 
 std::size_t DatagramWorker::queue_replies(std::span<DatagramReply> replies, Nanoseconds now_ns) {
   const DatagramReply& first = replies.front();
-  const MutableBytes body = get_packet_body(output_buffers_[output_count_]);
+  const MutableBytes body = output_.get_next_body();
   std::size_t count = 0;
   std::size_t size_bytes = 0;
   for (DatagramReply& reply : replies) {
@@ -172,18 +176,18 @@ std::size_t DatagramWorker::queue_replies(std::span<DatagramReply> replies, Nano
 
 void DatagramWorker::queue_packet(const DatagramChannelInfo& channel, std::uint16_t remote_port,
                                   std::size_t body_size_bytes) {
-  const PacketHeader header{
-      .channel_id = channel.channel_id, .packet_number = ++packet_number_, .client_token = channel.client_token};
-  output_[output_count_] = {
-      seal_packet(cipher_.get(), channel.keys.sending, header, output_buffers_[output_count_], body_size_bytes),
-      {channel.remote_host, remote_port},
-      channel.local_host};
-  if (++output_count_ == output_.size()) flush_packets();
+  const PacketHeader header{.channel_id = channel.channel_id,
+                            .packet_number = ++packet_number_,
+                            .client_token = channel.client_token,
+                            .min_request_number = channel.flags};
+  output_.add_packet(
+      {{channel.remote_host, remote_port}, channel.local_host, (channel.flags & kAcceptsBundlesFlag) != 0},
+      cipher_.get(), channel.keys.sending, header, body_size_bytes);
+  if (output_.is_full()) flush_packets();
 }
 
 void DatagramWorker::flush_packets() {
-  if (output_count_ == 0) return;
-  service_.sockets.send_datagrams(index_, std::span(output_).first(std::exchange(output_count_, 0)));
+  if (!output_.is_empty()) service_.sockets.send_datagrams(index_, output_.take_datagrams());
 }
 
 }  // namespace flatlog

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "base/agent.h"
-#include "io/packet.h"
+#include "io/packet_batch.h"
 #include "node/channels.h"
 #include "node/frontend/datagram_channel_table.h"
 #include "node/frontend/reply_counters.h"
@@ -41,12 +41,12 @@ class DatagramWorker final : public Agent {
  private:
   std::size_t receive_requests(std::size_t socket_index, Nanoseconds now_ns);
   std::size_t receive_from_other_socket(bool is_idle, Nanoseconds now_ns);
-  void handle_packet(const Datagram& datagram);
+  void handle_packet(const Datagram& packet);
   void forward_request(const DatagramChannelInfo& channel, const PacketHeader& header, const Datagram& datagram,
                        Bytes frame);
 
   // Sends as many as were just received, so that a saturated worker's queue is in its socket, where it is measured.
-  std::size_t send_replies(std::size_t received_count);
+  std::size_t send_replies();
   // Packs the first of `replies` and those that follow for the same client. Returns their count.
   std::size_t queue_replies(std::span<DatagramReply> replies, Nanoseconds now_ns);
   void queue_packet(const DatagramChannelInfo& channel, std::uint16_t remote_port, std::size_t body_size_bytes);
@@ -58,13 +58,12 @@ class DatagramWorker final : public Agent {
   std::unique_ptr<PacketCipher> cipher_;
   RecordQueue requests_;
   std::span<PacketBuffer> input_buffers_;
-  std::span<PacketBuffer> output_buffers_;
   std::span<DatagramReply> replies_;
   std::array<Datagram, kMaxDatagramBatch> input_;
-  std::array<Datagram, kMaxDatagramBatch> output_;
-  std::size_t output_count_ = 0;
-  std::uint64_t packet_number_;   // Its top byte is index_, so that no two workers use one nonce.
-  Nanoseconds next_scan_ns_ = 0;  // When a busy worker next looks at the other sockets.
+  PacketBatch<kMaxDatagramBatch>& output_;
+  std::size_t received_count_ = 0;  // Requests since the last send_replies.
+  std::uint64_t packet_number_;     // Its top byte is index_, so that no two workers use one nonce.
+  Nanoseconds next_scan_ns_ = 0;    // When a busy worker next looks at the other sockets.
   ReplyCounters reply_counters_;
   Counter request_count_;  // Commands and queries.
 };

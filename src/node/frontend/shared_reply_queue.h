@@ -57,7 +57,7 @@ class SharedReplyQueue {
   }
 
   // Any thread. Takes the fraction 1 / `share_divisor` of the waiting replies, but at least one and `min_count`, and
-  // then those that follow for the same channel. Returns their count.
+  // then those that follow and can share their datagram. Returns their count.
   std::size_t take_replies(std::span<DatagramReply> replies, std::size_t share_divisor, std::size_t min_count = 1) {
     for (std::uint64_t head = head_.load(std::memory_order_acquire);;) {
       const std::uint64_t waiting_count = tail_.load(std::memory_order_acquire) - head;
@@ -67,9 +67,8 @@ class SharedReplyQueue {
       do {
         copy_slot(get_slot(head + count), replies[count]);
         ++count;
-      } while (count < max_count &&
-               (count < std::max(waiting_count / share_divisor, min_count) ||
-                get_slot(head + count).words[0].load(std::memory_order_relaxed) == replies[count - 1].channel_id));
+      } while (count < max_count && (count < std::max(waiting_count / share_divisor, min_count) ||
+                                     can_share_datagram(get_slot(head + count), replies.first(count))));
       if (head_.compare_exchange_strong(head, head + count, std::memory_order_acq_rel)) return count;
     }
   }
@@ -77,10 +76,17 @@ class SharedReplyQueue {
  private:
   static constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
   static constexpr std::size_t kPrefetchDistance = 16;
+  static constexpr std::size_t kRepliesPerBundle = 10;  // With the ledger's results and TLS.
 
   struct alignas(kCacheLineBytes) Slot {
     std::array<std::atomic<std::uint64_t>, sizeof(DatagramReply) / kWordBytes> words;
   };
+
+  static bool can_share_datagram(const Slot& slot, std::span<const DatagramReply> replies) {
+    return slot.words[0].load(std::memory_order_relaxed) == replies.back().channel_id ||
+           (replies.size() < kRepliesPerBundle &&
+            slot.words[1].load(std::memory_order_relaxed) == replies.back().remote_port);
+  }
 
   static std::size_t count_words(const FrameHeader& frame) {
     return (DatagramReply::kHeaderOffset + frame.size_bytes + kWordBytes - 1) / kWordBytes;

@@ -24,7 +24,10 @@ class DatagramClientScenario : public Scenario {
     start_cluster(cluster_options);
     client_ = &get_cluster().add_client(options);
     get_network().set_datagram_filter([this](HostId source, HostId destination, Bytes bytes) {
-      if (destination == client_->get_host_id()) return !take_drop(dropped_reply_count_);
+      if (destination == client_->get_host_id()) {
+        ++received_count_;
+        return !take_drop(dropped_reply_count_);
+      }
       if (source != client_->get_host_id()) return true;
       sent_packets_.push_back({load_struct<PacketHeader>(bytes), bytes.size()});
       return !take_drop(dropped_request_count_);
@@ -67,6 +70,7 @@ class DatagramClientScenario : public Scenario {
 
   SimulatedClient* client_ = nullptr;
   std::vector<SentPacket> sent_packets_;
+  std::size_t received_count_ = 0;  // Datagrams.
   // The next packets to drop.
   std::size_t dropped_request_count_ = 0;
   std::size_t dropped_reply_count_ = 0;
@@ -107,6 +111,23 @@ TEST_F(DatagramClientScenario, DeferredCommandsShareOnePacket) {
   ASSERT_FALSE(sent_packets_.empty());
   EXPECT_EQ(sent_packets_[0].size_bytes,
             sizeof(PacketHeader) + 10 * (sizeof(RequestHeader) + 64) + sizeof(PacketCipher::Tag));
+}
+
+TEST_F(DatagramClientScenario, SessionsOfOneLoopShareDatagramsInBothDirections) {
+  start_client({.session_count = 8});
+  received_count_ = 0;
+  EXPECT_EQ(commit_batch(8), 8);
+  ASSERT_EQ(sent_packets_.size(), 1);
+  EXPECT_EQ(sent_packets_[0].header.channel_id, kBundleMarker);
+  EXPECT_LE(received_count_, 2);
+}
+
+TEST_F(DatagramClientScenario, LostBundleIsSentAgainByEachSession) {
+  start_client({.session_count = 8});
+  dropped_request_count_ = 1;
+  const std::vector<CommandId> ids = submit_batch(8);
+  advance_time(3 * kMillisecond);
+  for (const CommandId id : ids) EXPECT_EQ(get_history().get_outcome(id), Status::kOk);
 }
 
 TEST_F(DatagramClientScenario, CommandsSharePacketsOnlyWhileTheRoundTripIsLongerThanUsual) {

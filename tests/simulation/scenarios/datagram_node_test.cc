@@ -1,6 +1,7 @@
 // The node's side of docs/reference/datagram-protocol.md, against a client that sends exactly the given packets.
 #include <gmock/gmock.h>
 
+#include "io/packet_batch.h"
 #include "simulation/raw_datagram_client.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -57,6 +58,21 @@ TEST_F(DatagramNodeScenario, CopyOfAnAppliedCommandGetsTheSameIndex) {
   ASSERT_THAT(first, ElementsAre(match_reply(1, Status::kOk)));
   ASSERT_THAT(second, ElementsAre(match_reply(1, Status::kOk)));
   EXPECT_EQ(second[0].index, first[0].index);
+}
+
+// The client has not set kAcceptsBundlesFlag, so collect_replies rejects a bundle.
+TEST_F(DatagramNodeScenario, ForgedPacketOfABundleDoesNotAffectTheOthers) {
+  RawDatagramClient::Packet forged = raw_->create_packet(create_command(2));
+  forged.back() ^= std::byte{1};
+  RawDatagramClient::Packet bundle(sizeof(kBundleMarker));
+  for (const auto& packet : {create_ping(), forged, create_ping(), raw_->create_packet(create_command(1))}) {
+    const auto size_bytes = static_cast<BundledPacketSize>(packet.size());
+    std::ranges::copy(view_bytes(size_bytes), std::back_inserter(bundle));
+    std::ranges::copy(packet, std::back_inserter(bundle));
+  }
+  const auto match_ping_reply = match_reply(0, Status::kOk);
+  EXPECT_THAT(exchange_packet(bundle), ElementsAre(match_ping_reply, match_ping_reply, match_reply(1, Status::kOk)));
+  EXPECT_FALSE(is_applied(2));
 }
 
 TEST_F(DatagramNodeScenario, CopyOfAnUnappliedCommandGetsNoReplyOfItsOwn) {

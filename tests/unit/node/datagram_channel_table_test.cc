@@ -14,7 +14,7 @@ class DatagramChannelTableTest : public testing::Test {
  protected:
   DatagramChannelTableTest() { connection_.info = {.identity = 42, .remote = {.host = {1}}}; }
 
-  std::uint64_t open_channel(std::size_t slot_index) { return table_.open_channel(slot_index, connection_, 1, 7); }
+  std::uint64_t open_channel(std::size_t slot_index) { return table_.open_channel(slot_index, connection_, 1, {7}); }
 
   Arena arena_{kGibibyte};
   MemoryConnection connection_;

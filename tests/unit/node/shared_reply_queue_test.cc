@@ -10,6 +10,7 @@ namespace {
 // The size and every byte of the payload depend on `sequence`.
 DatagramReply create_reply(std::uint64_t channel_id, Sequence sequence) {
   DatagramReply reply{.channel_id = channel_id, .header = {.sequence = sequence}, .payload = {}};
+  reply.remote_port = channel_id;
   reply.header.frame = make_frame_header(RequestType::kCommand, sizeof(ReplyHeader) + sequence % (kMaxResultBytes + 1));
   reply.payload.fill(static_cast<std::byte>(sequence));
   return reply;
@@ -32,6 +33,16 @@ TEST_F(SharedReplyQueueTest, TakesOneChannelOrAShareOfThePublishedReplies) {
   EXPECT_EQ(queue_.take_replies(replies_, 2), 3);
   EXPECT_EQ(queue_.take_replies(std::span(replies_).first(1), 1), 1);
   EXPECT_EQ(replies_[0].channel_id, 5);
+}
+
+TEST_F(SharedReplyQueueTest, TakesOneBundleOfRepliesToOnePort) {
+  for (std::uint64_t channel_id = 1; channel_id <= 13; ++channel_id) {
+    DatagramReply reply = create_reply(channel_id, 1);
+    reply.remote_port = channel_id / 13;
+    queue_.push_reply(reply);
+  }
+  queue_.publish_replies();
+  for (const std::size_t count : {10, 2, 1}) EXPECT_EQ(queue_.take_replies(replies_, 100), count);
 }
 
 TEST_F(SharedReplyQueueTest, FullQueueDropsTheNewReplies) {

@@ -151,7 +151,8 @@ TEST_F(PacketProtectionTest, ChangedTruncatedOrMisdirectedPacketIsRejected) {
     changed[offset] ^= std::byte{1};
     EXPECT_FALSE(is_accepted(keys.receiving, changed)) << "offset=" << offset;
     changed.resize(offset);
-    EXPECT_FALSE(peek_packet_header(changed) && is_accepted(keys.receiving, changed)) << "size_bytes=" << offset;
+    EXPECT_FALSE(changed.size() >= sizeof(PacketHeader) && is_accepted(keys.receiving, changed))
+        << "size_bytes=" << offset;
   }
 }
 
