@@ -35,8 +35,8 @@ def read_host_counters() -> Counters:
         counters[f"link {name}"] = Counter(
             received_packets=int(values[1]), received_kb=int(values[0]) // 1000, sent_packets=int(values[9]),
             sent_kb=int(values[8]) // 1000, dropped_packets=int(values[3]) + int(values[11]))
-    udp_counts = dict(zip(*(row for row in read_rows("/proc/net/snmp") if row[0] == "Udp")))
-    counters["udp"] = Counter(socket_overflows=int(udp_counts["RcvbufErrors"]))
+    udp_names, udp_counts = (row for row in read_rows("/proc/net/snmp") if row[0] == "Udp")
+    counters["udp"] = Counter(socket_overflows=int(udp_counts[udp_names.index("RcvbufErrors")]))
     for _, _, name, *values in read_rows("/proc/diskstats"):
         counters[f"disk {name}"] = Counter(writes=int(values[4]), written_kb=int(values[6]) * SECTOR_BYTES // 1000,
                                            busy_percent=int(values[9]) // 10)

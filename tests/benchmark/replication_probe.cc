@@ -124,7 +124,9 @@ struct Link {
 class LeaderThread {
  public:
   explicit LeaderThread(const Options& options)
-      : group_size_(options.group_size), socket_(open_socket(SOCK_DGRAM, "0.0.0.0", options.port, &bind)), links_(options.hosts.size()) {
+      : group_size_(options.group_size),
+        socket_(open_socket(SOCK_DGRAM, "0.0.0.0", options.port, &bind)),
+        links_(options.hosts.size()) {
     epoll_.add_descriptor(socket_.get(), EPOLLIN, nullptr);
     for (std::size_t index = 0; index < links_.size(); ++index) {
       links_[index].socket = open_socket(SOCK_STREAM, options.hosts[index], options.port, &connect);
@@ -165,7 +167,8 @@ class LeaderThread {
       set_message(index, clients_[index], &commands_[index * group_size_], get_group_bytes());
     const int count = recvmmsg(socket_.get(), messages_.data(), kBatchSize, MSG_DONTWAIT, nullptr);
     if (count <= 0 || pending_.size() >= kMaxPendingCount) return;
-    for (int index = 0; index < count; ++index) pending_.push_back({clients_[index], {commands_[index * group_size_].due_ns}});
+    for (int index = 0; index < count; ++index)
+      pending_.push_back({clients_[index], {commands_[index * group_size_].due_ns}});
     for (const Link& link : links_)
       check_call(send(link.socket.get(), commands_.data(), count * get_group_bytes(), 0), "send");
   }
@@ -233,7 +236,8 @@ Histogram measure_commands(const Options& options, std::uint64_t seed) {
   std::array<epoll_event, kBatchSize> events{};
   for (Nanoseconds now_ns = 0; (now_ns = read_monotonic_ns()) < end_ns + kSecond;) {
     for (std::size_t count = 0; count < kBatchSize / 4 && command.due_ns <= std::min(now_ns, end_ns); ++count) {
-      check_call(send(sockets[random.draw_below(sockets.size())].get(), group.data(), group.size() * kCommandBytes, 0), "send");
+      check_call(send(sockets[random.draw_below(sockets.size())].get(), group.data(), group.size() * kCommandBytes, 0),
+                 "send");
       command.due_ns += interval_ns * std::ssize(group);
     }
     const Nanoseconds timeout_ns =
