@@ -123,7 +123,8 @@ void LoadRun::run_phases() {
     if (now_ns >= start_ns && subscribers_) subscribers_->start_measuring();
     progress.show_progress(
         static_cast<double>(now_ns - warmup_start_ns) / static_cast<double>(end_ns - warmup_start_ns),
-        fmt::format("{} requests, {} misses", collector_.get_request_count(), collector_.get_miss_count()));
+        fmt::format("{} requests, {} misses, including warmup", collector_.get_request_count(),
+                    collector_.get_miss_count()));
     return now_ns >= end_ns + kCollectionDelayNs && generator_.get_stage() == GeneratorStage::kFinished;
   };
   collect_until(is_finished, kCollectionDelayNs);

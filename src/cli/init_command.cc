@@ -17,6 +17,8 @@ namespace {
 constexpr std::uint64_t kMaxObserverCount = 10'000;
 constexpr std::uint64_t kExampleRate = 300'000;
 constexpr std::uint64_t kMaxHoldLifetimeH = 24 * 365;
+// For the connections, queues, log writer and consumers, with their default keys and the threads of 8 leader_cpus.
+constexpr std::uint64_t kBufferBytes = 700 * kMebibyte;
 
 struct InitArguments {
   ClusterInitOptions options;
@@ -71,10 +73,12 @@ void print_ledger_sizes(const Config& config, const ExpectedLoad& load) {
       convert_to_gibibytes(saved_bytes));
 }
 
-// The memory leaves out the queues. A snapshot of full tables takes at most about three quarters of their memory.
+// A snapshot of full tables takes at most about three quarters of their memory.
 void print_sizes(const Config& config, const ExpectedLoad& load) {
   const std::uint64_t state_bytes = measure_state_bytes(config);
   const BeforeImageLimits images = BeforeImageLimits::compute_limits(state_bytes);
+  const std::uint64_t memory_bytes =
+      state_bytes + images.queue_bytes + images.heap_bytes + (config.ring_size_bytes * 5 / 4) + kBufferBytes;
   const std::uint64_t log_bytes = config.segment_count * config.segment_size_bytes;
   const std::uint64_t snapshot_bytes = state_bytes * 3 / 4;
   const std::uint64_t rate = load.peak_rate > 0 ? load.peak_rate : kExampleRate;
@@ -82,9 +86,8 @@ void print_sizes(const Config& config, const ExpectedLoad& load) {
       "Each node needs about {:.1f} GiB of memory and {:.1f} GiB of disk: {:.1f} for the log, and room for three "
       "snapshots of up to {:.1f}.\n"
       "The log holds about {} s at {} commands/s, and an archiver that is down for longer loses entries.\n",
-      convert_to_gibibytes(state_bytes + images.queue_bytes + images.heap_bytes + (config.ring_size_bytes * 5 / 4)),
-      convert_to_gibibytes(log_bytes + (3 * snapshot_bytes)), convert_to_gibibytes(log_bytes),
-      convert_to_gibibytes(snapshot_bytes), estimate_retention_s(config, rate), rate);
+      convert_to_gibibytes(memory_bytes), convert_to_gibibytes(log_bytes + (3 * snapshot_bytes)),
+      convert_to_gibibytes(log_bytes), convert_to_gibibytes(snapshot_bytes), estimate_retention_s(config, rate), rate);
   if (load.peak_rate == 0) {
     fmt::print(
         "For production, run init with --peak-rate instead: the default ledger is sized for {} card messages/s.\n",

@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <regex>
 #include <utility>
 
 #include "cluster/test_cluster.h"
@@ -128,6 +129,24 @@ TEST_F(StartupTest, DedicatedThreadsNeedEnoughCpus) {
   const TestCluster other;
   other.set_key("thread_mode", R"("dedicated")");
   EXPECT_THAT(other.run_command({"serve", "--replica", "1"}), FailsWith("allowed CPUs"));
+}
+
+TEST(InitTest, PrintedMemoryCoversTheBudgetOfServe) {
+  const auto parse_number = [](const std::string& text, const char* pattern) {
+    std::smatch match;
+    return std::regex_search(text, match, std::regex(pattern)) ? std::stod(match[1]) : 0;
+  };
+  const TemporaryDirectory directory;
+  const CommandResult result =
+      run_flatlog({"init", "--directory", directory.get_path(), "--replicas", "1", "--hosts", "localhost",
+                   "--base-port", "0", "--set", "state_machine=sequencer", "--set", "thread_mode=compact", "--set",
+                   "ring_size_mib=16", "--set", "max_window_slots=1024"});
+  ASSERT_THAT(result, Succeeds());
+  FlatlogProcess server({"serve", "--config", directory.get_path() / "cluster.toml", "--replica", "1", "--json"});
+  server.wait_for_output("consumers up to");
+  const double budget_mib = parse_number(server.read_output(), "memory budget: ([0-9]+) MiB");
+  ASSERT_GT(budget_mib, 0);
+  EXPECT_GE(parse_number(result.output, "about ([0-9.]+) GiB of memory") * 1024, budget_mib);
 }
 
 }  // namespace
