@@ -45,3 +45,26 @@ So client agents get 8 CPUs with TLS or above 8,192 connections.
 `soak.toml` at commit 7989ea6 verified with no miss; [performance.md](../docs/reference/performance.md) has the figures. The disk use
 grew by 4 MiB a minute, and only in the snapshots, from 304.8 to 313.3 MB each. They encode balances compactly, so the
 likely cause is that more accounts had changed. A build at the lowest priority shared two background CPUs for part of the run.
+
+## Restart, rebuild and restore of 0.4.0
+
+These are for 100 million open holds and 30 million accounts. Three replicas with 1 GiB logs shared one virtual disk and 32 CPUs, and
+**the host was busy** (load average 37 to 61). Each figure is one run, in seconds.
+
+```sh
+scripts/measure_recovery.py /path/to/directory --commands version_2   # or card
+```
+
+| Operation | Version 2 holds, 1.9 GiB snapshot | Card holds with arbitrary ids, 2.6 GiB |
+|---|---|---|
+| Restart of a follower, with nothing to replay | 4.0, 4.2, 5.4 | 3.5, 4.1, 4.5 |
+| Rebuild | 11.9, 14.2, 15.1 | 15.7, 16.0, 16.1 |
+| Restore of all three | 15.4, 20.8 | 14.9, 18.2, 19.7 |
+| `admin checksum` | 4.6, 4.7, 5.5 | 4.0, 4.1, 4.7 |
+| `tail --results` for one index | 11.6, 16.6, 17.3 | 9.4, 9.7, 11.7 |
+
+A rebuild of the card holds includes 10 s of download at the default `catch_up_mib_per_s`. The version 2 figures are from a build whose rebuild
+read the snapshot twice, and whose restore did not overlap its writes.
+
+With `--commands version_2 --expiring 10000000`, 10 million of the holds expire during a save of one replica that serves 50,000 commands/s.
+In one run, the save was not aborted, no command was refused, and the hot path had no allocation, page fault or blocking switch.

@@ -59,7 +59,7 @@ Saving at SIGTERM was not built: it would delay each stop by a save, and `admin 
 
 ## Measurements
 
-docs/snapshots.md has the figures. At 100 million version 2 holds, version 0.3.0 took 26 s to restart, 39 s to rebuild and 51 s to restore,
+[large-state.md](large-state.md#restart-rebuild-and-restore-of-040) has the figures. At 100 million version 2 holds, version 0.3.0 took 26 s to restart, 39 s to rebuild and 51 s to restore,
 in an earlier run on the same busy host with another script. The versions were not alternated, and the changes were measured only together.
 
 Filling through `flatlog bench` was too slow to repeat, so `state_generator` calls the state machine directly. Restore took 18.9 s with
