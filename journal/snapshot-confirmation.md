@@ -44,8 +44,8 @@ A leader of 0.3.0 sends no notice, so at first commits stopped if its majority n
 Without a majority nothing is confirmed, so a survivor whose log is damaged no longer saves the state that only its memory has, and `recover` may get
 less from it. That follows from the code, and was not tested.
 
-Followers of 0.3.0 report only on their timer. While a majority needs one of them, the leader refuses if 3/4 of the ring fill within a few heartbeat
+Followers of 0.3.0 report only on their timer. While a majority needed one of them, the leader refused if 3/4 of the ring filled within a few heartbeat
 intervals. With a ring of 2 MiB, heartbeats of 20 ms and about 35 MB/s, 27 to 42% of 16,000 commands got `ring_full` in four runs; with one follower
-upgraded, none did. A ring for 2 s of the peak is far from that.
+upgraded, none did. The leader now also counts the checksums in their responses, for which its replies wait anyway.
 
 **Tests.** `SnapshotConfirmationScenario`, and `EmbeddedScenario.NearlyFullLogPublishesNoDivergedSnapshot` with the mutation `publish_unconfirmed_snapshot`.

@@ -24,11 +24,11 @@ pytestmark = pytest.mark.skipif(not PREVIOUS_EXECUTABLE, reason="FLATLOG_PREVIOU
 
 
 @pytest.fixture
-def cluster() -> Iterator[LocalCluster]:
-    """Three replicas of the previous release, whose result records are 500 ms apart."""
+def cluster(request: pytest.FixtureRequest) -> Iterator[LocalCluster]:
+    """Three replicas of the previous release, whose result records are 500 ms apart. The parameter has settings."""
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
-        settings = SETTINGS | {"marker_directory": directory, "state_machine": "sequencer", "ring_size_mib": 16,
-                               "election_timeout_ms": 2000, "disk_stall_timeout_ms": 1000}
+        settings = SETTINGS | {"marker_directory": directory, "state_machine": "sequencer", "election_timeout_ms": 2000}
+        settings |= request.param
         executable = Path(PREVIOUS_EXECUTABLE)
         config_path = create_cluster(executable, Path(directory), ["--replicas=3"], settings)
         with LocalCluster(executable, config_path) as cluster:
@@ -56,12 +56,28 @@ def fetch_log_free_bytes(cluster: LocalCluster, node_id: int) -> int:
     return next(int(node["log_free_bytes"]) for node in nodes if node["id"] == node_id)
 
 
+def upgrade_replica(cluster: LocalCluster, node_id: int) -> None:
+    cluster.stop_nodes([node_id])
+    cluster.executable = EXECUTABLE
+    cluster.start_nodes([node_id])
+
+
+@pytest.mark.parametrize("cluster", [{"segment_size_mib": 8, "heartbeat_interval_ms": 200}], indirect=True)
+def test_upgraded_leader_refuses_nothing_if_its_ring_wraps_between_reports(cluster: LocalCluster) -> None:
+    cluster.wait_until_recovered()
+    upgrade_replica(cluster, 1)
+    cluster.wait_until_recovered()
+    cluster.retry_admin_command("transfer-leadership", "--replica=1")
+    cluster.wait_for_leader(lambda leader: leader.node_id == 1)
+    with Client(cluster.config_path, window_size=16) as client:
+        assert {each.status for each in client.execute_commands([bytes(4000)] * 4000)} == {Status.OK}
+
+
+@pytest.mark.parametrize("cluster", [{"ring_size_mib": 16, "disk_stall_timeout_ms": 1000}], indirect=True)
 def test_upgraded_follower_with_a_full_log_recovers_if_the_majority_needs_it(cluster: LocalCluster) -> None:
     leader_id = cluster.wait_until_recovered()
     upgraded_id, failed_id = (node_id for node_id in cluster.voter_ids if node_id != leader_id)
-    cluster.stop_nodes([upgraded_id])
-    cluster.executable = EXECUTABLE
-    cluster.start_nodes([upgraded_id])
+    upgrade_replica(cluster, upgraded_id)
     assert cluster.wait_until_recovered() == leader_id
 
     with Client(cluster.config_path) as client:

@@ -27,6 +27,7 @@ bool HeldReplies::push_reply(const Requester& requester, Index index, Nanosecond
 bool HeldReplies::confirm_term_start() {
   const Index start_index = raft_.get_term_start_index();
   agreed_index_ = released_index_ = 0;
+  matching_indexes_ = {};
   if (state_.get_applied_id().index < start_index) return false;
   if (term_start_.index != start_index) term_start_ = {start_index, state_.get_result_checksum()};
   if (compute_agreed_index() < start_index) return false;
@@ -65,11 +66,13 @@ Index HeldReplies::compute_agreed_index() {
 Index HeldReplies::find_confirmed_index(const Peer& peer) {
   const Progress& progress = raft_.get_replicator().get_progress(peer);
   const bool trusts_build = confirmed_term_ == raft_.get_vote_state().term;
-  ProbeQueue& probes = probe_queues_[raft_.get_peers().get_slot_index(peer)];
+  const std::size_t slot_index = raft_.get_peers().get_slot_index(peer);
+  ProbeQueue& probes = probe_queues_[slot_index];
   probes.record_probe(raft_.get_vote_state().term, peer.header.incarnation_id, progress.applied,
                       state_.get_applied_id().index);
-  return std::max({trusts_build ? progress.same_build_index : 0, find_matching_index(progress.applied),
-                   find_matching_index(probes.get_reached_probe())});
+  matching_indexes_[slot_index] =
+      std::max(find_matching_index(progress.applied), find_matching_index(probes.get_reached_probe()));
+  return std::max(trusts_build ? progress.same_build_index : 0, matching_indexes_[slot_index]);
 }
 
 // The checksum is chained, so an equal one confirms every earlier result.

@@ -64,6 +64,10 @@ class HeldReplies {
   // Returns whether a reply whose result was computed at `index` must be held.
   [[nodiscard]] bool is_holding(Index index) const { return index > std::max(agreed_index_, released_index_); }
   [[nodiscard]] bool may_hold() const { return agreed_index_ != kMaxIndex; }
+  // Returns an index up to which the checksums in the responses of `peer` have equaled the leader's in this term.
+  [[nodiscard]] Index get_matching_index(const Peer& peer) const {
+    return matching_indexes_[raft_.get_peers().get_slot_index(peer)];
+  }
   [[nodiscard]] std::size_t get_count() const { return replies_.size(); }
   [[nodiscard]] bool has_agreed_reply() const {
     return !replies_.empty() && replies_.front().applied.index <= agreed_index_;
@@ -94,9 +98,10 @@ class HeldReplies {
   const std::size_t capacity_;
   FixedQueue<HeldReply> replies_;         // Ordered by applied.index.
   std::vector<ProbeQueue> probe_queues_;  // By peer slot.
-  Index agreed_index_ = kMaxIndex;        // It can decrease once the reply that a voter's checksum matched is released.
-  Index released_index_ = 0;              // The applied index of the last reply that was released in this term.
-  ResultProbe term_start_;                // At the first entry of the last term that this replica led.
+  PerPeer<Index> matching_indexes_{};
+  Index agreed_index_ = kMaxIndex;  // It can decrease once the reply that a voter's checksum matched is released.
+  Index released_index_ = 0;        // The applied index of the last reply that was released in this term.
+  ResultProbe term_start_;          // At the first entry of the last term that this replica led.
   Term confirmed_term_ = 0;
 };
 

@@ -58,6 +58,7 @@ class ReplyRouter {
   void set_awaited_voter_id(ReplicaId id) { awaited_voter_id_ = id; }
   [[nodiscard]] ReplicaId get_awaited_voter_id() const { return awaited_voter_id_; }
   [[nodiscard]] bool may_hold_replies() const { return held_.may_hold(); }
+  [[nodiscard]] Index get_matching_index(const Peer& peer) const { return held_.get_matching_index(peer); }
   // Call with the result of each ReplicatedState::apply_commands or apply_entry. Precondition: if may_hold_replies,
   // that applied one entry.
   void complete_deferred(std::span<const CommandResult> results, SessionId registered_id, Nanoseconds commit_time_ns);

@@ -169,7 +169,10 @@ void ResultAuditor::run_leader(bool has_log_space) {
 bool ResultAuditor::count_votes(const ResultProbe& probe) {
   const auto count_reports = [&](bool is_equal) {
     return raft_.get_peers().count_voters([&](const Peer& peer) {
-      const ResultProbe& reported = peer.id == replica_.id ? probe : raft_.get_report(peer).probe;
+      // A voter of version 0.3 reports only on its timer, but its responses confirm the probe too.
+      const bool has_probe = peer.id == replica_.id || (peer.header.feature_level < kResultNoticeFeatureLevel &&
+                                                        replies_.get_matching_index(peer) >= probe.index);
+      const ResultProbe& reported = has_probe ? probe : raft_.get_report(peer).probe;
       return has_vote(peer) && reported.index == probe.index && (reported.checksum == probe.checksum) == is_equal;
     });
   };
