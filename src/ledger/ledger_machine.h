@@ -16,7 +16,7 @@ namespace flatlog::ledger {
 
 // The commands of versions 1 and 2 are in ledger_rules.cc, and those of version 3 in CardLedger. The settings,
 // snapshots and factory are in ledger.cc.
-class Ledger final : public TableStateMachine {
+class Ledger : public TableStateMachine {
  public:
   static constexpr StateMachineVersion kMaxVersion = 3;
 

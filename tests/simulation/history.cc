@@ -29,7 +29,8 @@ StateDigest load_digest(Bytes result) {
 }  // namespace
 
 CommandId History::create_command(std::size_t size_bytes) {
-  commands_.push_back({.size_bytes = std::max(size_bytes, kMinCommandBytes)});
+  const std::vector<std::byte> body = draw_body_ ? draw_body_() : std::vector<std::byte>();
+  commands_.push_back({.size_bytes = std::max(size_bytes, kMinCommandBytes + body.size()), .body = body});
   if (log_time_bound_) commands_.back().start = log_time_bound_->get_start();
   return commands_.size() - 1;
 }
@@ -37,6 +38,7 @@ CommandId History::create_command(std::size_t size_bytes) {
 std::vector<std::byte> History::get_payload(CommandId id) const {
   std::vector<std::byte> payload(commands_.at(id).size_bytes, static_cast<std::byte>(id));
   store_struct(payload, CommandPrefix{.id = id});
+  std::ranges::copy(commands_[id].body, payload.begin() + kMinCommandBytes);
   return payload;
 }
 

@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -68,6 +69,8 @@ class History {
   // Returns the next id. The payload has at least kMinCommandBytes.
   static constexpr std::size_t kMinCommandBytes = 16;
   CommandId create_command(std::size_t size_bytes);
+  // From now on, the result of `draw_body` follows the first kMinCommandBytes of each payload.
+  void set_body_source(std::function<std::vector<std::byte>()> draw_body) { draw_body_ = std::move(draw_body); }
   [[nodiscard]] std::vector<std::byte> get_payload(CommandId id) const;
   // The final outcome that the application saw.
   void record_outcome(CommandId id, Status status, Index index, Bytes result);
@@ -128,6 +131,7 @@ class History {
  private:
   struct Command {
     std::size_t size_bytes = 0;
+    std::vector<std::byte> body;
     std::optional<LogTimeBound::Start> start;
     std::optional<Status> outcome;
     std::optional<std::size_t> position;  // In applied_commands_.
@@ -144,6 +148,7 @@ class History {
 
   const Scheduler& scheduler_;
   std::size_t quorum_size_;
+  std::function<std::vector<std::byte>()> draw_body_;
   std::vector<Command> commands_;
   std::vector<AppliedCommand> applied_commands_;
   std::set<std::pair<SessionId, Sequence>> applied_sequences_;

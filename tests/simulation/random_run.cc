@@ -7,6 +7,7 @@
 #include "simulation/clock_fault_injector.h"
 #include "simulation/datagram_fault_injector.h"
 #include "simulation/fault_injector.h"
+#include "simulation/recorded_ledger.h"
 
 namespace flatlog {
 namespace {
@@ -90,6 +91,18 @@ void draw_standby_sites(Random& random, ClusterOptions& options) {
   options.sites.clear();
   for (const char* site : {"east", "west", "east"})
     options.sites.insert(options.sites.end(), options.replica_count, site);
+}
+
+std::unique_ptr<CardChecker> add_ledger(Random& random, ClusterOptions& options) {
+  // Packed rows take 25 MB per instance, and add 64 KiB to each snapshot.
+  const bool has_packed_holds = options.replica_count <= 3 && options.spare_count == 0 && random() % 2 == 0;
+  auto checker = std::make_unique<CardChecker>(random(), has_packed_holds);
+  options.config.state_machine_options.insert({{"card_record_count", draw_one_of(random, {8, 20, 50, 600})},
+                                               {"max_packed_holds", has_packed_holds ? 100'000 : 0}});
+  options.create_state_machine_type = [&checker = *checker](History& history) {
+    return create_recorded_ledger_type(history, checker);
+  };
+  return checker;
 }
 
 // Open-loop traffic in bursts, from all clients.
@@ -407,6 +420,8 @@ RunSummary run_random_simulation(std::uint64_t seed, bool prints_log) {
     options.config.handover_timeout_ns = draw_one_of(random, {2, 4, 10}) * kMillisecond;
     if (draw_one_of(random, {false, true})) draw_placements(random, options);
   }
+  const bool has_ledger = seed % 1'000'000 / 100'000 == kCardSeedOffset / 100'000;
+  const std::unique_ptr<CardChecker> card_checker = has_ledger ? add_ledger(random, options) : nullptr;
   if (seed >= kFirstOperationSeed) {
     draw_standby_sites(random, options);
     return RandomRun(options, FaultSet::kWithOperations, false).run_phases();

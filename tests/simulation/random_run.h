@@ -25,6 +25,8 @@ inline constexpr std::uint64_t kSiteSeedOffset = 700'000;
 inline constexpr std::uint64_t kHandoverSeedOffset = 600'000;
 // From this offset to kHandoverSeedOffset, a leader has an Executor, and uses it at low rates.
 inline constexpr std::uint64_t kExecutorSeedOffset = 500'000;
+// The 100,000 seeds from this offset on also apply each command to a ledger with small tables.
+inline constexpr std::uint64_t kCardSeedOffset = 400'000;
 
 struct RunSummary {
   std::uint64_t event_count = 0;

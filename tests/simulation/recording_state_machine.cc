@@ -2,20 +2,20 @@
 
 #include <algorithm>
 
-#include "flatlog/table.h"
-
 namespace flatlog {
 namespace {
 
 class RecordingStateMachine final : public TableStateMachine {
  public:
-  RecordingStateMachine(History& history, const StateMachineOptions& options, std::pmr::memory_resource& memory)
+  RecordingStateMachine(History& history, const StateMachineOptions& options, std::pmr::memory_resource& memory,
+                        TableSet* outer_tables = nullptr)
       : TableStateMachine(memory),
+        tables_(outer_tables != nullptr ? *outer_tables : get_tables()),
         history_(history),
         local_capacity_(options.at("capacity")),
-        padding_(options.at("snapshot_padding_bytes"), get_tables()),
+        padding_(options.at("snapshot_padding_bytes"), tables_),
         timer_interval_ns_(static_cast<Nanoseconds>(options.at("timer_interval_ns"))) {
-    get_tables().add_value(state_);
+    tables_.add_value(state_);
     history_.record_padding(state_.digest, padding_checksum_);
   }
 
@@ -101,6 +101,7 @@ class RecordingStateMachine final : public TableStateMachine {
     history_.record_padding(state_.digest, padding_checksum_);
   }
 
+  TableSet& tables_;
   History& history_;
   std::uint64_t local_capacity_;
   Table<std::uint8_t> padding_;         // Each command increments one row.
@@ -112,6 +113,11 @@ class RecordingStateMachine final : public TableStateMachine {
 };
 
 }  // namespace
+
+std::unique_ptr<TableStateMachine> create_recorder(History& history, const StateMachineOptions& options,
+                                                   TableSet& tables) {
+  return std::make_unique<RecordingStateMachine>(history, options, tables.get_memory(), &tables);
+}
 
 StateMachineType create_recording_type(History& history) {
   return {.name = "recording",

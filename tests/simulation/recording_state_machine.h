@@ -1,6 +1,6 @@
 #pragma once
 
-#include "flatlog/state_machine.h"
+#include "flatlog/table.h"
 #include "simulation/history.h"
 
 namespace flatlog {
@@ -14,5 +14,9 @@ struct TimerQuery {
 // Returns a state machine that reports to `history`, and whose results are StateDigests. Its options
 // are "capacity", "snapshot_padding_bytes" and "timer_interval_ns" (0: no timer).
 StateMachineType create_recording_type(History& history);
+
+// Returns such a state machine as a part of another one, which has `tables`.
+std::unique_ptr<TableStateMachine> create_recorder(History& history, const StateMachineOptions& options,
+                                                   TableSet& tables);
 
 }  // namespace flatlog

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "simulation/recording_state_machine.h"
+#include "base/parallel.h"
 
 namespace flatlog {
 namespace {
@@ -61,10 +61,12 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
       config_(create_cluster_config(options)),
       scheduler_(options.seed),
       history_(scheduler_, options.replica_count / 2 + 1),
-      type_(options.state_machine_type.value_or(create_recording_type(history_))),
+      type_(options.state_machine_type.value_or(options.create_state_machine_type(history_))),
       network_(scheduler_, options.network),
       admin_clock_(scheduler_),
       admin_endpoint_(network_, {.host_id = kAdminHostId}) {
+  set_parallel_cpus(
+      std::array{0});  // A snapshot loads on one thread, because only this one may wait for simulated time.
   const bool prints_log = options.prints_log || secure_getenv("FLATLOG_SIMULATION_LOG") != nullptr;
   logging_cluster = prints_log ? this : nullptr;
   set_log_sink(print_log_line);

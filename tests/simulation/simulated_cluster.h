@@ -8,6 +8,7 @@
 
 #include "base/logging.h"
 #include "client/admin_client.h"
+#include "simulation/recording_state_machine.h"
 #include "simulation/simulated_client.h"
 #include "simulation/simulated_node.h"
 
@@ -25,7 +26,8 @@ struct ClusterOptions {
   std::size_t spare_count = 0;  // Not started; they join as learners.
   std::size_t observer_count = 0;
   Config config = get_small_config();
-  std::optional<StateMachineType> state_machine_type;  // By default, the one that reports to the History.
+  std::optional<StateMachineType> state_machine_type;  // Replaces the result of the next field.
+  std::function<StateMachineType(History&)> create_state_machine_type = create_recording_type;
   NodeOptions node;
   NetworkConditions network;
   bool prints_log = false;  // Also if the environment variable FLATLOG_SIMULATION_LOG is set.

@@ -42,7 +42,7 @@ void Admission::update_settings() {
 }
 
 void Admission::update_wall_clock_lag() {
-  constexpr Nanoseconds kMinChangeNs = 30 * kSecond;
+  constexpr Nanoseconds kMinChangeNs = kWallClockLagStepS * kSecond;
   const Term term = raft_.get_vote_state().term;
   if (!is_serving() || (lag_record_id_.term == term && lag_record_id_.index > state_.get_applied_id().index)) return;
   const std::optional<Nanoseconds> logged_ns = state_.get_state_machine().get_wall_clock_lag();

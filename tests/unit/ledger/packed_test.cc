@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/random.h"
-#include "packed_model.h"
+#include "support/packed_model.h"
 #include "test_card_ledger.h"
 
 namespace flatlog::ledger::card {

@@ -7,12 +7,13 @@
 #include <set>
 #include <string>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "base/units.h"
 #include "flatlog/ledger_card.h"
-#include "packed_model.h"
-#include "window_model.h"
+#include "support/packed_model.h"
+#include "support/window_model.h"
 
 namespace flatlog::ledger::card {
 
