@@ -74,17 +74,27 @@ std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index, I
   durable_index_ = durable_index;
   if (overload_term_ == 0) update_wall_clock_lag();  // So that it precedes the first command.
   std::size_t request_count = 0;
-  for (RecordQueue* queue : queues_) {
-    for (std::size_t round = 0; round < groups_per_channel_; ++round) {
-      const std::size_t count = admit_group(*queue);
-      request_count += count;
-      if (count < kGroupSize) break;
-    }
-    queue->release_records();
-  }
+  for (RecordQueue* queue : queues_) request_count += admit_from_queue(*queue);
+  balancer_.finish_cycle();
   if (replies_.get_awaited_time_ns() != 0 && is_serving()) append_awaited_entry();
   update_overload();
   return request_count + drain_overdue_timers();
+}
+
+std::size_t Admission::admit_from_queue(RecordQueue& queue) {
+  std::size_t request_count = 0;
+  for (std::size_t round = 0; request_count >= round * kGroupSize; ++round) {
+    const Bytes bytes = queue.peek_record();
+    if (bytes.empty()) break;
+    const auto& record = RecordQueue::get_header<RequestRecord>(bytes);
+    if (round == groups_per_channel_ || !balancer_.is_due(record)) {
+      balancer_.record_backlog(record);
+      break;
+    }
+    request_count += admit_group(queue);
+  }
+  queue.release_records();
+  return request_count;
 }
 
 void Admission::update_overload() {
@@ -114,7 +124,6 @@ bool Admission::check_overload(const RequestRecord& record, std::size_t precedin
 }
 
 std::size_t Admission::admit_group(RecordQueue& queue) {
-  if (queue.peek_record().empty()) return 0;
   std::size_t count = 0;
   std::size_t request_count = 0;
   for (; request_count < kGroupSize && !(group_[count] = queue.peek_record()).empty(); ++count) {

@@ -5,6 +5,7 @@
 
 #include "node/apply/reply_router.h"
 #include "node/replica_view.h"
+#include "node/sequencer/backlog_balancer.h"
 #include "node/sequencer/overload_controller.h"
 #include "node/sequencer/request_orderer.h"
 #include "node/sequencer/session_evictor.h"
@@ -40,6 +41,8 @@ class Admission {
  private:
   static constexpr std::size_t kGroupSize = 32;  // Requests whose cache misses overlap, and that share one space check.
 
+  std::size_t admit_from_queue(RecordQueue& queue);
+  // Precondition: `queue` has a record.
   std::size_t admit_group(RecordQueue& queue);
   void admit_datagram_request(Bytes record);
   void admit_run(RequestRecord record, Bytes commands);
@@ -105,6 +108,7 @@ class Admission {
   InjectedFaults& faults_;
   std::vector<RecordQueue*> queues_;
   const std::size_t groups_per_channel_;  // In one cycle.
+  BacklogBalancer balancer_;
   Raft& raft_;
   const ReplicatedLog& log_;
   ReplicatedState& state_;
