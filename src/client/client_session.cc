@@ -14,6 +14,8 @@ constexpr Nanoseconds kMaxAnnouncementDelayNs = 64 * kMillisecond;
 constexpr Nanoseconds kChannelRetryIntervalNs = kSecond;
 // A session with this many unsent requests sends them over its connection, which carries more in one system call.
 constexpr std::uint64_t kBulkRequestCount = 32;
+// With fewer unsent and unanswered ones than this, it waits for the connection's replies and returns to datagrams.
+constexpr std::uint64_t kMinConnectionRequestCount = kBulkRequestCount / 2;
 // After this many short results in a row, queries may use datagrams again. A long result then takes a second attempt.
 constexpr std::size_t kLongQueryCredit = 16;
 constexpr int kMaxProbeCount = 60;  // Two for each retransmission timeout.
@@ -215,9 +217,14 @@ ClientSession::TransportKind ClientSession::select_transport(const Request& requ
   if (is_long_query(request)) [[unlikely]] {
     // A borrowed connection has a small buffer, and other sessions wait behind its replies.
     if (transport_.is_borrowing() || connection_attempt_count_ >= kMaxLongQueryCount) return TransportKind::kNone;
-  } else if (connection_attempt_count_ == 0 && datagrams_.is_ready() && DatagramChannel::fits_in_packet(request) &&
-             submit_count_ - request.submit_number < kBulkRequestCount) {
-    return datagrams_.has_room_for(request) ? TransportKind::kDatagrams : TransportKind::kNone;
+  } else if (datagrams_.is_ready() && DatagramChannel::fits_in_packet(request)) {
+    const std::uint64_t later_count = submit_count_ - request.submit_number;
+    if (connection_attempt_count_ == 0 && later_count < kBulkRequestCount) {
+      return datagrams_.has_room_for(request) ? TransportKind::kDatagrams : TransportKind::kNone;
+    }
+    if (!needs_connection_ && connection_attempt_count_ + later_count < kMinConnectionRequestCount) {
+      return TransportKind::kNone;
+    }
   }
   return datagrams_.is_awaiting_replies() ? TransportKind::kNone : TransportKind::kConnection;
 }
@@ -237,7 +244,8 @@ bool ClientSession::append_attempt(Request& request, TransportKind kind) {
     datagrams_.append_attempt(request);
   } else if (const auto payload = transport_.append_request(header)) {
     context_.pool.copy_payload(request, *payload);
-    ++connection_attempt_count_;
+    if (connection_attempt_count_++ == 0) needs_connection_ = false;
+    needs_connection_ |= is_long_query(request) || !DatagramChannel::fits_in_packet(request);
   } else {
     completion.session_id = previous_session_id;
     return false;

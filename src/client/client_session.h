@@ -115,6 +115,7 @@ class ClientSession : public ListNode, public TimerNode {
   Nanoseconds channel_time_ns_ = 0;           // When to ask for a datagram channel, if there is none.
   Nanoseconds standby_channel_time_ns_ = 0;   // No standby connection asks for one earlier.
   std::size_t connection_attempt_count_ = 0;  // Unanswered commands and queries on the connection.
+  bool needs_connection_ = false;             // Since there were none, one of them was unfit for a datagram.
   IntrusiveList<Request> requests_;           // Unfinished, in submit order.
   Request* first_unsent_ = nullptr;           // No earlier request has an unsent attempt.
   // While it is not 0, queries accept long results, and so use the connection. Each short result lowers it.

@@ -251,6 +251,28 @@ TEST_F(DatagramClientScenario, CongestionWindowGrowsToItsLimitAndIsHalvedByATime
   }
 }
 
+TEST_F(DatagramClientScenario, SessionReturnsToDatagramsAfterABacklogAlthoughItsCommandsOverlap) {
+  start_client();
+  set_network_delay(500 * kMicrosecond);
+  std::vector<CommandId> ids = submit_batch(33);
+  const std::uint64_t previous_count = get_history().get_datagram_counts().attempt_count;
+  for (int count = 0; count < 100; ++count) {
+    advance_time(400 * kMicrosecond);
+    ids.push_back(client_->submit_command());
+  }
+  expect_commits(ids);
+  EXPECT_GE(get_history().get_datagram_counts().attempt_count - previous_count, 90);
+}
+
+TEST_F(DatagramClientScenario, CommandDoesNotWaitForTheReplyToAnOversizedOne) {
+  start_client();
+  set_network_delay(5 * kMillisecond);
+  client_->submit_command(kLargestDatagramCommandBytes + 1);
+  const CommandId id = client_->submit_command();
+  advance_time(30 * kMillisecond);
+  EXPECT_EQ(get_history().get_outcome(id), Status::kOk);
+}
+
 TEST_F(DatagramClientScenario, OversizedAndBulkCommandsUseTheConnection) {
   start_client();
   EXPECT_EQ(commit_batch(1, kLargestDatagramCommandBytes), 1);
