@@ -43,6 +43,7 @@ def test_client_gets_no_result_of_another_after_a_rollback_of_all_disks(start_cl
         try:
             old_session_id = read_session_id(cluster, int(old.stdout.readline()))
             os.waitid(os.P_PID, old.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            old_term = cluster.wait_for_leader().term
             cluster.kill_nodes()
             shutil.rmtree(directory)
             shutil.copytree(tmp_path / "copy", directory)
@@ -51,6 +52,8 @@ def test_client_gets_no_result_of_another_after_a_rollback_of_all_disks(start_cl
                 indexes = [new_client.execute_command(b"b").log_index for _ in range(2)]
                 if read_session_id(cluster, indexes[0]) != old_session_id:
                     pytest.skip("the two elections appended different numbers of entries, so the session ids differ")
+                if cluster.wait_for_leader().term < old_term:
+                    pytest.skip("the first history had more elections, so the client detects the rollback by its term")
                 old.send_signal(signal.SIGCONT)
                 assert int(old.communicate(timeout=2 * TIMEOUT_S)[0]) not in indexes
         finally:
