@@ -16,6 +16,7 @@ class RequestThrottle {
     RequestPacer pacer;
     Nanoseconds submit_time_ns = INT64_MIN / 2;
     Nanoseconds submit_gap_ns = 0;      // Between its last two submissions.
+    Nanoseconds jitter_ns = 0;          // Delays its next request, without lowering its rate.
     std::uint64_t overload_number = 0;  // Of the overload in which it last submitted a request.
   };
 
@@ -38,18 +39,27 @@ class RequestThrottle {
     const Nanoseconds burst_ns = RequestPacer::get_burst_ns(interval_ns_);
     if (session.overload_number != overload_number_) {
       // All sessions learn of an overload at once. Equal phases would cause a burst in every
-      // interval, so a hash of the time selects the phase. A session that submits rarely keeps what it has saved.
-      constexpr std::uint64_t kGoldenRatio = 0x9E37'79B9'7F4A'7C15;
-      const auto phase = static_cast<Nanoseconds>(static_cast<std::uint64_t>(now_ns) * kGoldenRatio >> 32U);
-      session.pacer.set_next_time(previous_time_ns - std::min(previous_gap_ns, burst_ns) + phase % (interval_ns_ + 1));
+      // interval, so the phase is random. A session that submits rarely keeps what it has saved.
+      session.pacer.set_next_time(previous_time_ns - std::min(previous_gap_ns, burst_ns) +
+                                  draw_duration_ns(now_ns, interval_ns_));
       session.overload_number = overload_number_;
     }
-    return session.pacer.try_pass_request(now_ns, interval_ns_, burst_ns, is_query ? interval_ns_ : 0);
+    const Nanoseconds reserve_ns = std::min(session.jitter_ns, interval_ns_) + (is_query ? interval_ns_ : 0);
+    if (!session.pacer.try_pass_request(now_ns, interval_ns_, burst_ns, reserve_ns)) return false;
+    // Each fall of the interval moves the phases of the limited sessions together, which would cause such bursts too.
+    session.jitter_ns = session.pacer.get_next_time_ns() > now_ns ? draw_duration_ns(now_ns, interval_ns_) : 0;
+    return true;
   }
 
  private:
   // A loop forgets the interval after this time without a request or a reply.
   static constexpr Nanoseconds kLifetimeNs = kMaxRequestIntervalNs;
+
+  // Returns a hash of `now_ns` from 0 to `max_ns`.
+  static Nanoseconds draw_duration_ns(Nanoseconds now_ns, Nanoseconds max_ns) {
+    constexpr std::uint64_t kGoldenRatio = 0x9E37'79B9'7F4A'7C15;
+    return static_cast<Nanoseconds>(static_cast<std::uint64_t>(now_ns) * kGoldenRatio >> 32U) % (max_ns + 1);
+  }
 
   Nanoseconds interval_ns_ = 0;
   Nanoseconds end_time_ns_ = 0;

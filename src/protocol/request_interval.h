@@ -36,6 +36,7 @@ class RequestPacer {
     return true;
   }
 
+  [[nodiscard]] Nanoseconds get_next_time_ns() const { return next_time_ns_; }
   void set_next_time(Nanoseconds time_ns) { next_time_ns_ = time_ns; }
 
   // Returns the unused share that a client may keep.

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+#include <vector>
+
 namespace flatlog {
 namespace {
 
@@ -66,6 +69,18 @@ TEST_F(RequestThrottleTest, LongerIntervalGrantsNoBurst) {
   count_burst();
   throttle_.record_reply(encode_request_interval(5 * kIntervalNs), now_ns_);
   EXPECT_EQ(count_burst(), 0);
+}
+
+TEST_F(RequestThrottleTest, SessionsWithOnePhaseSpreadTheirRequestsOverTheInterval) {
+  std::vector<RequestThrottle::SessionState> sessions(1000, {.pacer = {}, .overload_number = 1});
+  for (RequestThrottle::SessionState& session : sessions) session.pacer.set_next_time(now_ns_);
+  std::array<int, 30> counts{};  // By millisecond.
+  for (int& count : counts) {
+    for (RequestThrottle::SessionState& session : sessions) {
+      count += throttle_.try_admit_request(session, false, now_ns_ += kMicrosecond) ? 1 : 0;
+    }
+  }
+  EXPECT_LT(std::ranges::max(std::span(counts).subspan(1)), 150);
 }
 
 TEST(RequestIntervalTest, CodeIsExactToATenthOfAPercentAndAnyCodeIsValid) {
