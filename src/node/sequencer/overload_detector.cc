@@ -18,7 +18,7 @@ constexpr Nanoseconds kDeficitDecayDivisor = 10;
 // window, and only as far as a stall of 40 ms needs. The window before that also gives the usual rate.
 constexpr Nanoseconds kWindowNs = 64 * kMillisecond;
 constexpr Nanoseconds kMaxEarlierDeficitNs = 24 * kMillisecond;
-// A disk's delay rises with the load, so this multiple of its typical delay is allowed.
+// A disk's delay rises with the load, so this multiple of the typical delay is allowed for commits.
 constexpr Nanoseconds kTypicalDelayFactor = 16;
 // A commit delay that rises by a fraction of the elapsed time looks the same as an overload by that fraction. Less than
 // this one is taken for a slower network or disk.
@@ -67,8 +67,12 @@ bool OverloadDetector::detect_surge(const DelaySample& sample, Nanoseconds typic
   const auto predicted_ns = rate > queue_->deficit.usual_rate
                                 ? static_cast<Nanoseconds>(static_cast<double>(sample.in_flight_count) / rate)
                                 : 0;
-  return std::max(excess_ns, predicted_ns / 2 - 2 * earlier_delay_ns) >
-         kStartExcessNs + growth_ns + std::max(explained_ns, kTypicalDelayFactor * typical_delay_ns);
+  const Nanoseconds disk_allowance_ns = kTypicalDelayFactor * typical_delay_ns;
+  const auto exceeds_allowance = [&](Nanoseconds delay_ns, Nanoseconds allowance_ns) {
+    return delay_ns > kStartExcessNs + growth_ns + std::max(explained_ns, allowance_ns);
+  };
+  return exceeds_allowance(excess_ns, std::min(disk_allowance_ns, sample.commit_delay_ns)) ||
+         exceeds_allowance(predicted_ns / 2 - 2 * earlier_delay_ns, disk_allowance_ns);
 }
 
 OverloadDetector::Deficit OverloadDetector::compute_recent_deficit() const {

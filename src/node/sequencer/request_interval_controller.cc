@@ -6,8 +6,6 @@ namespace flatlog {
 namespace {
 
 constexpr Nanoseconds kMinLagNs = 3 * kMillisecond;
-// Clients and workers batch by the input delay, so that queue is allowed to be this much longer.
-constexpr Nanoseconds kBatchingDelayNs = 750 * kMicrosecond;
 // The limit of the entries in flight drains a longer queue of commits, which would only wind up the integral term.
 constexpr Nanoseconds kMaxCommitExcessNs = 4 * RequestIntervalController::kTargetExcessNs;
 // The rate follows the interval only as far as that limits it, so the gains rise as the limited fraction falls to this.
@@ -45,8 +43,7 @@ Nanoseconds RequestIntervalController::update_interval(const Load& load) {
   const double lag_ns = steady_interval_ns_ + static_cast<double>(kMinLagNs + load.unloaded_delay_ns);
   const auto count_lags = [lag_ns](Nanoseconds duration_ns) { return static_cast<double>(duration_ns) / lag_ns; };
   const double lag_count = count_lags(load.duration_ns);
-  const Nanoseconds excess_ns =
-      std::max(load.input_excess_ns - kBatchingDelayNs, std::min(load.commit_excess_ns, kMaxCommitExcessNs));
+  const Nanoseconds excess_ns = std::max(load.input_excess_ns, std::min(load.commit_excess_ns, kMaxCommitExcessNs));
   limited_fraction_ += (load.limited_fraction - limited_fraction_) * std::min(lag_count, 1.0);
   const double error_scale = 1 / std::max(limited_fraction_, kMinLimitedFraction);
   const double error = std::min(error_scale * count_lags(excess_ns - kTargetExcessNs), kMaxError);
@@ -74,8 +71,9 @@ Nanoseconds RequestIntervalController::update_interval(const Load& load) {
   // After a lull the interval may limit nobody, and the integral term would need many lags to return from there.
   if (error == kMaxError && !is_stalled) steady_interval_ns_ = std::max(steady_interval_ns_, mean_gap_ns / 2);
   // Clients that ignore the interval keep the delay high at any value, and must not starve those that follow it. So a
-  // share is at least half of what the mean connection sends.
-  const double max_interval_ns = std::min(2 * mean_gap_ns, static_cast<double>(kMaxRequestIntervalNs));
+  // share stops falling at half of what the mean connection sends. At the start of a surge, all still send more.
+  const double max_interval_ns =
+      std::min(std::max(2 * mean_gap_ns, steady_interval_ns_), static_cast<double>(kMaxRequestIntervalNs));
   steady_interval_ns_ = std::min(steady_interval_ns_ * (1 + increase * step) / (1 + decrease * step), max_interval_ns);
   if (steady_interval_ns_ * load.request_rate * kEndShareFactor < 1 && !has_queue) return 0;
   return std::clamp<Nanoseconds>(static_cast<Nanoseconds>(steady_interval_ns_ * (1 + kProportionalGain * error)), 1,

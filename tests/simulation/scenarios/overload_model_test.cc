@@ -229,6 +229,20 @@ TEST_F(OverloadControllerTest, SurgeIsDetectedAtOnceIfTheWorkersWereNearlySatura
   EXPECT_TRUE(is_overloaded());
 }
 
+TEST_F(OverloadControllerTest, DelayOfTheDiskDoesNotExplainAQueueInFrontOfTheLog) {
+  start_model({.input_capacity = kCapacity, .write_duration_ns = kMillisecond});
+  model_.run_for(kSecond);
+  run_at(2 * kCapacity, 30 * kMillisecond);
+  EXPECT_TRUE(is_overloaded());
+}
+
+// Each refusal of the leader takes capacity from the backlog.
+TEST_F(OverloadControllerTest, FirstIntervalOfALargeSurgeIsAnEqualShareOfTheCapacity) {
+  start_model({.offered_rate = 10'000, .commit_capacity = 15'000});
+  run_at(10 * kPeakRate, 12 * kMillisecond);
+  EXPECT_GE(model_.get_controller().get_request_interval_ns(), 200 * kSecond / 15'000 / 2);
+}
+
 TEST_F(OverloadControllerTest, SurgeSoonAfterAFallOfTheLoadIsDetectedAtOnce) {
   start_model({.input_capacity = kCapacity});
   run_at(kPeakRate / 10, 130 * kMillisecond);
