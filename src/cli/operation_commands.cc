@@ -99,10 +99,9 @@ void run_revoke(AdminSession& session, const OperationArguments& arguments) {
   }
   session.print_result(
       {{"index", result.index}, {"enforcing_nodes", result.enforcing_ids}, {"pending_nodes", result.pending_ids}},
-      fmt::format("Nodes {} refuse {} {}.", fmt::join(result.enforcing_ids, ", "),
-                  arguments.keeps_current ? "every earlier certificate with the name of"
-                                          : "every earlier certificate with its name, and",
-                  path.string()));
+      fmt::format("Nodes {} refuse every earlier certificate with the name of {}{}.",
+                  fmt::join(result.enforcing_ids, ", "), path.string(),
+                  arguments.keeps_current ? "" : ", and that one"));
 }
 
 void add_replace_options(CLI::App& command, OperationArguments& arguments) {
