@@ -115,7 +115,7 @@ RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions&
     state.save_snapshot(background_output);
     background_output.flush_bytes();
   };
-  const InitialSnapshot snapshot{state.get_applied_id(), write_content};
+  const InitialSnapshot snapshot{state.get_applied_id(), write_content, /*overlaps_log_creation=*/state.has_tables()};
   const auto run_task = [&](std::size_t number) {
     if (number < ids.size()) return format_replica(config, ids[number], snapshot);
     result.state_checksum = state.compute_unskipped_checksum(result.last_index);

@@ -330,6 +330,7 @@ std::unique_ptr<Storage> create_storage(const StorageOptions& options, const Sto
 struct InitialSnapshot {
   EntryId last_id;
   std::function<void(SnapshotOutput&)> write_content;
+  bool overlaps_log_creation = false;  // On another thread, since the encoding leaves the disk idle.
 };
 
 // Creates a founding member's directory. Throws Error if either disk already holds a replica's data.

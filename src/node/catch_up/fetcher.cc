@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/logging.h"
+#include "storage/files.h"
 
 namespace flatlog {
 namespace {
@@ -191,7 +192,8 @@ void Fetcher::fetch_entries() {
     return;
   }
   pace_work(std::min(get_transfer_duration_ns(batch.entries.size(), replica_.config.catch_up_bytes_per_s),
-                     static_cast<Nanoseconds>(static_cast<double>(log_duration_ns) / kLogTimeSpeedup)));
+                     static_cast<Nanoseconds>(static_cast<double>(log_duration_ns) / kLogTimeSpeedup)),
+            kMaxBurstNs);
 }
 
 EntryBatch Fetcher::read_entries() {
@@ -266,19 +268,21 @@ void Fetcher::copy_snapshot(const SnapshotInfo& info, SnapshotInput& input, Snap
   const std::size_t bytes_per_s = replica_.config.catch_up_bytes_per_s
                                   << std::min(snapshot_attempt_count_++, kMaxRateDoublingCount);
   std::vector<std::byte> buffer(replica_.config.transfer_size_bytes);
+  // The writes between two syncs make up for the time of a sync.
+  const Nanoseconds max_burst_ns = get_transfer_duration_ns(kTransfersPerSync * buffer.size(), bytes_per_s);
   for (std::uint64_t remaining_bytes = info.size_bytes; remaining_bytes > 0;) {
     if (is_partitioned()) throw FetchInterrupted();
     const MutableBytes chunk = MutableBytes(buffer).first(std::min<std::uint64_t>(buffer.size(), remaining_bytes));
     input.read_bytes(chunk);
     output.write_bytes(chunk);
     remaining_bytes -= chunk.size();
-    pace_work(get_transfer_duration_ns(chunk.size(), bytes_per_s));
+    pace_work(get_transfer_duration_ns(chunk.size(), bytes_per_s), max_burst_ns);
   }
 }
 
-void Fetcher::pace_work(Nanoseconds duration_ns) {
+void Fetcher::pace_work(Nanoseconds duration_ns, Nanoseconds max_burst_ns) {
   const Nanoseconds now_ns = replica_.clock.get_monotonic_ns();
-  paced_time_ns_ = std::max(paced_time_ns_, now_ns - kMaxBurstNs) + std::max<Nanoseconds>(duration_ns, 0);
+  paced_time_ns_ = std::max(paced_time_ns_, now_ns - max_burst_ns) + std::max<Nanoseconds>(duration_ns, 0);
   if (paced_time_ns_ > now_ns) replica_.clock.sleep_for(paced_time_ns_ - now_ns);
 }
 

@@ -40,7 +40,8 @@ class Fetcher final : public Task {
   void copy_snapshot(const SnapshotInfo& info, SnapshotInput& input, SnapshotOutput& output);
   void log_disconnect(const Disconnect& disconnect);
   // Sleeps as needed for the work so far to have taken the sum of its `duration_ns`.
-  void pace_work(Nanoseconds duration_ns);
+  // Regains at most `max_burst_ns` of the time that earlier work has lost.
+  void pace_work(Nanoseconds duration_ns, Nanoseconds max_burst_ns);
 
   ReplicaView replica_;
   FetchTarget& target_;

@@ -3,6 +3,7 @@
 #include <array>
 #include <utility>
 
+#include "base/parallel.h"
 #include "base/progress_log.h"
 #include "storage/identity/side_records.h"
 #include "storage/log/segment_set.h"
@@ -124,14 +125,22 @@ void format_storage(const StorageOptions& options, Disk& log_disk, Disk& snapsho
   }
   SegmentSet segments(log_disk, identity, options.segment_count);
   segments.check_free_space();
-  segments.prepare_free_segments(options);
-  snapshots.create_files();
-  if (snapshot) {
-    ProgressLog progress(fmt::format("writing the snapshot of replica {}", options.replica_id));
-    const std::unique_ptr<SnapshotWriter> writer =
-        snapshots.create_writer(std::bind_front(&ProgressLog::add_bytes, &progress));
+  ProgressLog progress(fmt::format("writing the snapshot of replica {}", options.replica_id));
+  std::unique_ptr<SnapshotWriter> writer;
+  const auto run_task = [&](std::size_t number) {
+    if (number == 0) return segments.prepare_free_segments(options);
+    snapshots.create_files();
+    if (!snapshot) return;
+    writer = snapshots.create_writer(std::bind_front(&ProgressLog::add_bytes, &progress));
     snapshot->write_content(*writer);
     writer->finish_content(snapshot->last_id);
+  };
+  if (snapshot && snapshot->overlaps_log_creation) {
+    run_in_parallel(2, run_task);
+  } else {
+    for (const std::size_t number : {0, 1}) run_task(number);
+  }
+  if (snapshot) {
     writer->publish_snapshot();
     save_side_record(log_disk, identity, RestoreRecord{.restored_id = snapshot->last_id});
   }
