@@ -41,8 +41,9 @@ A leader of 0.3.0 sends no notice, so at first commits stopped if its majority n
 | Upgraded followers exchange their checksums | They are a majority only if no voter of 0.3.0 is needed. |
 | **The full follower forces an election** | Chosen, after I had rejected it because the follower must have the latest log. It has: either its ring holds all of the leader's entries, or that ring is full, and then has the record. As the leader it counts the checksums in the responses, which 0.3.0 sends too. `test_mixed_versions.py` runs it against that release. |
 
-Without a majority nothing is confirmed, so a survivor whose log is damaged no longer saves the state that only its memory has, and `recover` may get
-less from it. That follows from the code, and was not tested.
+Without a majority nothing is confirmed, so a running survivor with a corrupt log could not publish the state that only its memory had. `recover` then failed, and a restart
+lost every command after the corrupt entry. The rule stays, because publishing would replace the last confirmed state. Instead, `backup` and `recover` read the written file
+when no majority answers and no node can serve an entry, and warn. `DisasterScenario.RecoveryHasTheStateThatOnlyTheMemoryOfASurvivorHolds` tests it.
 
 Followers of 0.3.0 report only on their timer. While a majority needed one of them, the leader refused if 3/4 of the ring filled within a few heartbeat
 intervals. With a ring of 2 MiB, heartbeats of 20 ms and about 35 MB/s, 27 to 42% of 16,000 commands got `ring_full` in four runs; with one follower

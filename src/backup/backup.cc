@@ -77,8 +77,18 @@ BackupResult write_backup(RemoteLog& log, const fs::path& directory, const LogEn
     commit_index = std::max(commit_index, log_end.commit_index);
     result.node_ids.push_back(log_end.node_id);
   }
-  if (!copy_entries(stream, writer, commit_index, log.get_entry_timeout_ns())) {
+  const auto copy_committed_entries = [&] {
+    if (copy_entries(stream, writer, commit_index, log.get_entry_timeout_ns())) return;
     throw_error("no node sends entry {}, although it is committed; check `flatlog status`", stream.get_next_index());
+  };
+  try {
+    copy_committed_entries();
+  } catch (const ClusterUnavailable&) {
+    // A node that finds its log corrupt writes a snapshot, but cannot publish it without a majority.
+    if (logs.has_majority(log.get_config()) || !skip_to_unconfirmed_snapshot(log, log_ends, writer)) throw;
+    result.snapshot_index = writer.get_last_id().index;
+    stream.seek_after_entry(writer.get_last_id());
+    copy_committed_entries();
   }
   while (!select_uncommitted_entries(log_ends, writer.get_last_id()).empty() &&
          copy_entries(stream, writer, stream.get_next_index(), kCommitTimeoutNs)) {

@@ -213,6 +213,20 @@ void save_detached_entries(RemoteLog& log, ReplicaId id, const EntryTree& tree, 
 
 }  // namespace
 
+bool skip_to_unconfirmed_snapshot(RemoteLog& log, const std::vector<LogEnd>& log_ends, ArchiveWriter& writer) {
+  const Index first_index = writer.get_last_id().index + 1;
+  const auto append_snapshot = [&](SnapshotReader& content) { skip_to_snapshot(writer, content.get_info(), content); };
+  for (const LogEnd& log_end : log_ends) {
+    if (log_end.is_damaged() || !log.read_stored_snapshot(log_end.node_id, first_index, append_snapshot)) continue;
+    log_message(LogLevel::kWarning,
+                "no node can read entry {}, so the backup continues from the state of node {} at index {}, whose last "
+                "results may not have been confirmed by a majority",
+                first_index, log_end.node_id, writer.get_last_id().index);
+    return true;
+  }
+  return false;
+}
+
 SalvageResult salvage_entries(RemoteLog& log, const std::vector<LogEnd>& log_ends,
                               const std::vector<std::filesystem::path>& source_directories, ArchiveWriter& writer) {
   std::optional<ArchiveReader> archive;

@@ -19,4 +19,8 @@ struct SalvageResult {
 SalvageResult salvage_entries(RemoteLog& log, const std::vector<LogEnd>& log_ends,
                               const std::vector<std::filesystem::path>& source_directories, ArchiveWriter& writer);
 
+// Makes `writer` continue after a later snapshot that an undamaged node has written, also if no majority has confirmed
+// it. Returns false if there is none.
+bool skip_to_unconfirmed_snapshot(RemoteLog& log, const std::vector<LogEnd>& log_ends, ArchiveWriter& writer);
+
 }  // namespace flatlog

@@ -56,7 +56,7 @@ struct StreamRequest {
   std::uint32_t max_payload_bytes = 0;  // Of each frame from the node; at least kMaxEntryBytes.
   std::uint8_t avoids_leader = 0;       // 1: end with kNodeIsLeader if the node is or becomes the leader.
   std::uint8_t includes_notices = 0;    // 1: see kNotice and kHeartbeat. Version 0.2 ignores it.
-  std::uint8_t salvages_snapshot = 0;   // 1: kDownloadSnapshot uses Storage::open_salvage_snapshot.
+  std::uint8_t salvages_snapshot = 0;   // 1: kDownloadSnapshot also accepts an unconfirmed or unloaded snapshot.
   // 1: a kLogEnd frame includes a LogEndState. From version 0.4 on, kSnapshotInfo includes a CodeHistory.
   std::uint8_t includes_node_state = 0;
 };

@@ -193,6 +193,9 @@ class SnapshotStore {
   virtual std::unique_ptr<SnapshotReader> open_newest() = 0;
   // Returns the snapshot before the newest, or null. Its content is unverified, and the next writer overwrites it.
   virtual std::unique_ptr<SnapshotReader> open_previous() = 0;
+  // Returns the last snapshot that this process has written completely, or null. It may be unpublished, and the next
+  // writer may overwrite it.
+  virtual std::unique_ptr<SnapshotReader> open_last_written() { return nullptr; }
   // Returns the newest snapshot at or below `max_index` whose file has an intact header, or null. It needs no metadata
   // file, without which recovery loads no snapshot.
   virtual std::unique_ptr<SnapshotReader> open_for_salvage(Index /*max_index*/) { return nullptr; }

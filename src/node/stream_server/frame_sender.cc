@@ -218,7 +218,12 @@ void FrameSender::open_snapshot(const StreamRound& round, Consumer& consumer) {
   const bool is_newest_too_new = store.get_newest_info().last_id.index > consumer.get_request().last_index;
   const bool is_salvage = consumer.get_request().salvages_snapshot != 0 && replica_.storage.is_read_only();
   std::unique_ptr<SnapshotReader> reader = is_newest_too_new ? store.open_previous() : store.open_newest();
-  if (is_salvage) reader = store.open_for_salvage(consumer.get_request().last_index);
+  if (is_salvage) {
+    reader = store.open_for_salvage(consumer.get_request().last_index);
+  } else if (consumer.get_request().salvages_snapshot != 0) {
+    // A lost majority confirms no snapshot, although it may be the only copy of what a corrupt log held.
+    if (std::unique_ptr<SnapshotReader> written = store.open_last_written()) reader = std::move(written);
+  }
   const SnapshotInfo info = reader ? reader->get_info() : SnapshotInfo{};
   // round.term is valid only for indexes up to round.commit_index.
   if (info.last_id.index < consumer.get_request().first_index ||

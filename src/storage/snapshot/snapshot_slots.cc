@@ -59,6 +59,7 @@ class SnapshotSlots::SlotWriter final : public SnapshotWriter {
     CHECK(!is_finished_);
     contents_.header.info = chunks_.finish_content(last_id);
     is_finished_ = true;
+    slots_.last_written_.store(contents_);
     return contents_.header.info;
   }
 
@@ -341,6 +342,7 @@ std::unique_ptr<SnapshotSlots::SlotWriter> SnapshotSlots::create_slot_writer(
                               .sequence = ++last_sequence_};
   const std::size_t slot = 1 - newest_.load().slot;
   previous_.store({});
+  last_written_.store({});
   // A snapshot without its code history would pass the review of a rollback.
   if (options_.review_snapshot) clear_header(slot);
   // Allocates the header's block, so that publish_snapshot needs no free space.

@@ -64,6 +64,7 @@ class SnapshotSlots final : public SnapshotStore {
   [[nodiscard]] SnapshotInfo get_previous_info() const override { return previous_.load().header.info; }
   std::unique_ptr<SnapshotReader> open_newest() override { return open_slot(newest_.load()); }
   std::unique_ptr<SnapshotReader> open_previous() override { return open_slot(previous_.load()); }
+  std::unique_ptr<SnapshotReader> open_last_written() override { return open_slot(last_written_.load()); }
   std::unique_ptr<SnapshotReader> open_for_salvage(Index max_index) override;
   std::unique_ptr<SnapshotWriter> create_writer(std::function<void(std::size_t)> before_write) override;
   bool restore_deleted_files() override;
@@ -105,6 +106,7 @@ class SnapshotSlots final : public SnapshotStore {
   std::optional<std::size_t> last_replaced_slot_;
   Seqlock<SlotContents> newest_;
   Seqlock<SlotContents> previous_;
+  Seqlock<SlotContents> last_written_;
   std::atomic<std::uint64_t> last_sequence_ = 0;
 };
 

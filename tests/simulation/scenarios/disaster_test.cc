@@ -131,6 +131,23 @@ TEST_F(DisasterScenario, RecoveryHasEveryCommandThatASurvivorStoredAndSealsTheOl
   EXPECT_TRUE(has_unconfirmed_entries);
 }
 
+TEST_F(DisasterScenario, RecoveryHasTheStateThatOnlyTheMemoryOfASurvivorHolds) {
+  ClusterOptions options{.replica_count = 3};
+  options.config.segment_size_bytes *= 16;
+  start_cluster(options);
+  commit_commands(150, 1000);
+  ASSERT_EQ(get_status(1).snapshot_index, 0);
+  commit_commands(1);
+  power_off_nodes({2, 3});
+  const std::size_t command_count = count_applied_commands();
+  get_node(1).get_disk().flip_bit("segment-0000", 20000);
+  advance_time(5 * kSecond);
+  const RecoveryResult result = recover_log({1}, {2, 3});
+  EXPECT_EQ(get_status(1).snapshot_index, 0);
+  EXPECT_GE(result.backup.snapshot_index, get_history().get_applied_commands().back().index);
+  expect_commands_in_backup(result.backup, command_count);
+}
+
 TEST_F(DisasterScenario, RecoveryRefusesAClusterThatCanStillCommit) {
   start_cluster({.replica_count = 3});
   crash_nodes({1});
