@@ -80,7 +80,8 @@ product differs as follows.
 - **The only anchor, of a term of 0.3.0,** could still have missed a slowdown, and I first listed that as unavoidable: nothing on disk records one. But no record
   is needed. Only a slowdown before the last entry can affect a hold, and at half speed log time loses what it gains. So the election subtracts the log time from the anchor to the
   last entry. An ordinary upgrade loses at most the interval between two notices, once; a voter that was down loses at most its downtime. Letting the wall
-  clocks decide within that range would lose less, and would let wrong ones expire holds. A candidate that still runs 0.3.0 follows its own rules.
+  clocks decide within that range would lose less, and would let wrong ones expire holds. On real processes, a slowdown of 6 s left log time 6.0 s ahead before this rule, and 2.4 s behind
+  with it, in one run each. A candidate that still runs 0.3.0 follows its own rules.
 - **The leader's drift correction** was a step at each heartbeat, by 0.05% of the gap. After a pause of 8 s that is 4 ms, so it is now a speed.
 
 A first version stored the committed anchor in the marker record that 0.3.0 reads. A restart within 100 ms of an election then found only an outdated anchor
