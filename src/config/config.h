@@ -95,9 +95,7 @@ struct Config {
   std::size_t transfer_size_bytes = 128 * kKibibyte;
   std::size_t write_depth = 0;  // Adapts to the disk. See journal/write-depth.md.
   Nanoseconds min_write_interval_ns = 0;
-  // At 8 us, fewer stalls of the sequencer's thread stop the leader. It is off because it adds about 20 us to
-  // the median; turn it on where single threads are often stopped for milliseconds. See journal/commit-latency.md.
-  Nanoseconds sequencer_pause_ns = 0;
+  Nanoseconds sequencer_pause_ns = 12 * kMicrosecond;  // See PollSchedule.
   std::uint64_t high_rate_entries_per_s = 1'000'000;
   DiskBackend disk_backend = DiskBackend::kAuto;
   Nanoseconds emulated_write_latency_ns = 0;    // Added to each durable write; needs allow_volatile_storage.

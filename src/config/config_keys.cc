@@ -251,7 +251,7 @@ std::vector<Key<Config>> make_cluster_keys() {
     {"thread_mode", make_enum_codec(FIELD(threads.mode), {"auto", "dedicated", "compact"}),
      R"("dedicated": pinned, spinning threads. "compact": threads that sleep when idle. "auto": dedicated if it fits.)"},
     {"sequencer_pause_us", make_integer_codec(FIELD(sequencer_pause_ns), 0, 100, kMicrosecond),
-     "The longest pause after a poll of a dedicated leader's sequencer. 8 hides more stalls, and adds latency.", true},
+     "The longest pause after a poll of a dedicated leader's sequencer, while its threads stall often.", true},
     {"high_rate_entries_per_s", make_integer_codec(FIELD(high_rate_entries_per_s), 0, 100'000'000),
      "Above this rate, dedicated threads take the duties that favor throughput over latency.", true},
     {"leader_cpus", make_cpu_codec(FIELD(threads.leader_cpus)),

@@ -29,6 +29,7 @@ struct ProcessStatistics {
   std::atomic<std::uint64_t> hot_path_allocations = 0;
   std::atomic<std::uint64_t> hot_path_page_faults = 0;
   std::atomic<std::uint64_t> hot_path_blocking_switches = 0;
+  std::atomic<std::uint64_t> thread_stall_count = 0;  // See ThreadPlan::counts_stalls.
   Seqlock<HostStatus> host;
 };
 

@@ -476,6 +476,7 @@ void Sequencer::run_timers(Nanoseconds now_ns) {
   publish_status(now_ns);
   freshness_.publish_fetching_members(status_);
   stalls_.run_timer(now_ns);
+  poll_schedule_.record_stall_count(now_ns, parts_.process.thread_stall_count);
   log_wait_reason(now_ns);
   if (!is_shutdown_requested_) return;
   raft_.stop_campaigning();

@@ -11,8 +11,10 @@ namespace {
 class PollScheduleTest : public testing::Test {
  protected:
   static constexpr Nanoseconds kMaxPauseNs = 8 * kMicrosecond;
+  static constexpr Nanoseconds kStartNs = 100 * kSecond;
+  static constexpr int kManyStallCount = 100;
 
-  PollScheduleTest() { clock_.set_monotonic_offset(kSecond); }
+  PollScheduleTest() { clock_.set_monotonic_offset(kStartNs); }
 
   // Records a poll that has just ended, and returns the time until the next one may start.
   Nanoseconds measure_pause_ns(PollSchedule& schedule, Nanoseconds poll_duration_ns, bool is_idle = true) {
@@ -23,23 +25,55 @@ class PollScheduleTest : public testing::Test {
     return pause_ns;
   }
 
+  // Records `count` stalls, `interval_ns` apart, of which the last is now.
+  void record_stalls(PollSchedule& schedule, int count, Nanoseconds interval_ns = 100 * kMillisecond) {
+    while (count-- > 0) schedule.record_stall_count(clock_.get_monotonic_ns() - (count * interval_ns), ++stall_count_);
+  }
+
+  std::uint64_t stall_count_ = 0;
   Scheduler scheduler_{1};
   SimulatedClock clock_{scheduler_};
 };
 
-TEST_F(PollScheduleTest, DefaultHasNoPause) {
+TEST_F(PollScheduleTest, DefaultHasNoPauseWithoutFrequentStalls) {
   PollSchedule schedule(Config().sequencer_pause_ns);
+  EXPECT_EQ(measure_pause_ns(schedule, 2 * kMicrosecond), 0);
+  record_stalls(schedule, kManyStallCount, 400 * kMillisecond);
+  EXPECT_EQ(measure_pause_ns(schedule, 2 * kMicrosecond), 0);
+}
+
+TEST_F(PollScheduleTest, DefaultPausesUntilOneSecondAfterFrequentStalls) {
+  PollSchedule schedule(Config().sequencer_pause_ns);
+  record_stalls(schedule, kManyStallCount);
+  clock_.set_monotonic_offset(kStartNs + (900 * kMillisecond));
+  EXPECT_GT(measure_pause_ns(schedule, 2 * kMicrosecond), 0);
+  clock_.set_monotonic_offset(kStartNs + (1100 * kMillisecond));
+  schedule.record_stall_count(clock_.get_monotonic_ns(), stall_count_);
+  EXPECT_EQ(measure_pause_ns(schedule, 2 * kMicrosecond), 0);
+}
+
+TEST_F(PollScheduleTest, SimultaneousStallsCauseNoPause) {
+  PollSchedule schedule(kMaxPauseNs);
+  schedule.record_stall_count(clock_.get_monotonic_ns(), kManyStallCount);
+  EXPECT_EQ(measure_pause_ns(schedule, 2 * kMicrosecond), 0);
+}
+
+TEST_F(PollScheduleTest, MaximumOfZeroDisablesThePause) {
+  PollSchedule schedule(0);
+  record_stalls(schedule, kManyStallCount);
   EXPECT_EQ(measure_pause_ns(schedule, 2 * kMicrosecond), 0);
 }
 
 TEST_F(PollScheduleTest, PauseIsProportionalToThePollUpToItsMaximum) {
   PollSchedule schedule(kMaxPauseNs);
+  record_stalls(schedule, kManyStallCount);
   EXPECT_EQ(measure_pause_ns(schedule, 2 * kMicrosecond), 5 * kMicrosecond);
   EXPECT_EQ(measure_pause_ns(schedule, 2 * kMillisecond), kMaxPauseNs);
 }
 
 TEST_F(PollScheduleTest, RemainingWorkEndsThePause) {
   PollSchedule schedule(kMaxPauseNs);
+  record_stalls(schedule, kManyStallCount);
   ASSERT_EQ(measure_pause_ns(schedule, kMaxPauseNs), kMaxPauseNs);
   EXPECT_FALSE(schedule.has_remaining_work());
   EXPECT_EQ(measure_pause_ns(schedule, kMaxPauseNs, /*is_idle=*/false), 0);

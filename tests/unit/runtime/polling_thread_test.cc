@@ -92,6 +92,19 @@ TEST_F(PollingThreadTest, WorkerIsWokenAfterTwoRoleChangesWithinOneStall) {
   EXPECT_LT(std::chrono::steady_clock::now() - start_time, std::chrono::seconds(8));  // Its ppoll ends after 10 s.
 }
 
+TEST_F(PollingThreadTest, OnlyTheSelectedThreadsCountTheirLongLoops) {
+  constexpr std::size_t kStallCount = 5;
+  const auto sleep_in_poll = [] { std::this_thread::sleep_for(std::chrono::milliseconds(2)); };
+  main_agent_.hook = worker_agent_.hook = sleep_in_poll;
+  add_thread({.duties = {{&main_agent_.shared}}, .counts_stalls = true});
+  add_thread({.duties = {{&worker_agent_.shared}}});
+  start_threads();
+  ASSERT_TRUE(wait_until([&] { return main_agent_.poll_count > kStallCount && worker_agent_.poll_count > kStallCount; }));
+  stop_threads();
+  EXPECT_GE(statistics_.thread_stall_count, kStallCount);
+  EXPECT_LE(statistics_.thread_stall_count, main_agent_.poll_count);
+}
+
 TEST_F(PollingThreadTest, SleepingThreadIsWokenOnlyForQueuedInput) {
   main_agent_.work_count = 1;
   PollingThread& main = add_thread({.duties = {{&main_agent_.shared}}});
