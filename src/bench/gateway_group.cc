@@ -12,7 +12,7 @@ namespace {
 // Without an unfinished request, a loop has only leader notices, dials and keep-alives to handle.
 constexpr Nanoseconds kIdlePollIntervalNs = kMillisecond;
 // Far below the shortest retransmission timeout.
-constexpr Nanoseconds kMaxFirstPollDelayNs = 100 * kMicrosecond;
+constexpr Nanoseconds kMaxPollDelayNs = 100 * kMicrosecond;
 // A batch with more requests per session would save few writes, and leave the cache before its replies arrive.
 constexpr std::size_t kBatchSizePerSession = 32;
 constexpr std::size_t kMinBatchSize = 256;
@@ -77,14 +77,21 @@ Nanoseconds GatewayGroup::run_step(std::size_t thread_index, Nanoseconds max_wai
     sent_count = send_due_requests(now_ns);
   }
   if (now_ns >= next_reconnect_ns_) reconnect_session_if_due(now_ns);
-  // Polls for a reply that cannot have arrived yet would only delay the thread's other groups.
-  if (max_wait_ns == 0 && sent_count == 1 && unfinished_count_ == 1 && min_response_time_ns_ != kEndOfTime)
-    return std::min(get_next_due_time_ns(), now_ns + std::min(min_response_time_ns_, kMaxFirstPollDelayNs));
+  if (max_wait_ns == 0 && sent_count == 1 && unfinished_count_ == 1)
+    return std::min(get_next_due_time_ns(), find_next_poll_time_ns(now_ns));
   receive_replies(
       sent_count,
       max_wait_ns == 0 ? 0 : std::clamp<Nanoseconds>(get_next_due_time_ns() - read_monotonic_ns(), 0, max_wait_ns));
-  // Polling also runs the retransmission timers of the unfinished requests.
-  return std::min(get_next_due_time_ns(), read_monotonic_ns() + (unfinished_count_ > 0 ? 0 : kIdlePollIntervalNs));
+  return std::min(get_next_due_time_ns(), find_next_poll_time_ns(read_monotonic_ns()));
+}
+
+// Polls for a reply that cannot have arrived yet would only delay the thread's other groups. But polling also reads
+// refusals and leader notices, and runs the retransmission timers.
+Nanoseconds GatewayGroup::find_next_poll_time_ns(Nanoseconds now_ns) {
+  if (unfinished_count_ == 0) return now_ns + kIdlePollIntervalNs;
+  if (min_response_time_ns_ == kEndOfTime) return now_ns;
+  const Nanoseconds send_time_ns = requests_.find_oldest_unfinished().sample.send_time_ns;
+  return std::clamp(send_time_ns + min_response_time_ns_, now_ns, now_ns + kMaxPollDelayNs);
 }
 
 BatchedRequest GatewayGroup::add_next_request() {

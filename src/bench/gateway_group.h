@@ -50,6 +50,7 @@ class alignas(2 * kCacheLineBytes) GatewayGroup {
   const PreparedRequest& make_request(const BatchedRequest& request, Nanoseconds now_ns);
   void prepare_request(Nanoseconds now_ns);
   [[nodiscard]] Nanoseconds get_next_due_time_ns() const;
+  Nanoseconds find_next_poll_time_ns(Nanoseconds now_ns);
   bool advance_schedule(Nanoseconds now_ns);
   std::size_t send_due_requests(Nanoseconds now_ns);
   void reconnect_session_if_due(Nanoseconds now_ns);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <bit>
 #include <cstdint>
@@ -34,6 +35,14 @@ class RequestRing {
     tail_.store(number + 1, std::memory_order_release);
     prefetch_slot(number + kPrefetchDistance);
     return number;
+  }
+
+  // Producer. Precondition: a request is unfinished.
+  const RequestSlot& find_oldest_unfinished() {
+    // The slots below cached_head_ may have been reused.
+    oldest_number_ = std::max(oldest_number_, cached_head_);
+    while (get_slot(oldest_number_).is_finished.load(std::memory_order_relaxed)) ++oldest_number_;
+    return get_slot(oldest_number_);
   }
 
   // Producer. No request is added afterwards.
@@ -71,6 +80,7 @@ class RequestRing {
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> head_ = 0;
   alignas(kCacheLineBytes) std::atomic<std::uint64_t> tail_ = 0;
   std::uint64_t cached_head_ = 0;
+  std::uint64_t oldest_number_ = 0;  // All earlier requests are finished.
 };
 
 }  // namespace flatlog::bench

@@ -51,7 +51,7 @@ struct ThreadPlan {
   bool checks_for_work = false;     // Locks an agent only if it has work, because other threads stand by for it.
   Nanoseconds idle_timeout_ns = 0;  // The longest sleep without work. 0: the thread spins.
   bool is_hot_path = true;          // Its allocations and page faults are counted.
-  bool counts_stalls = false;       // Each loop of over 1 ms adds to thread_stall_count. It must neither sleep nor block.
+  bool counts_stalls = false;  // Each loop of over 1 ms adds to thread_stall_count. It must neither sleep nor block.
 };
 
 // Runs one ThreadPlan.

@@ -192,6 +192,20 @@ TEST(RequestRingTest, ConsumesInOrderUpToTheFirstUnfinishedRequest) {
   EXPECT_THAT(due_times_ns, testing::ElementsAre(0, 1, 2, 3));
 }
 
+TEST(RequestRingTest, FindsTheOldestUnfinishedRequestAfterItsSlotsWereReused) {
+  Arena arena(kGibibyte);
+  RequestRing ring(arena, 4);
+  constexpr Nanoseconds kUnfinishedDueNs = 7;
+  for (Nanoseconds due_ns = 0; due_ns < 10; ++due_ns) {
+    ring.consume_requests(due_ns, [](const RequestSlot& /*slot*/) {});
+    ASSERT_FALSE(ring.is_full());
+    ring.get_slot(ring.add_request(due_ns)).is_finished = due_ns < kUnfinishedDueNs;
+  }
+  EXPECT_EQ(ring.find_oldest_unfinished().sample.due_time_ns, kUnfinishedDueNs);
+  ring.get_slot(kUnfinishedDueNs).is_finished = true;
+  EXPECT_EQ(ring.find_oldest_unfinished().sample.due_time_ns, kUnfinishedDueNs + 1);
+}
+
 std::uint64_t find_override(const std::vector<std::string>& overrides, const std::string& key) {
   const auto match = std::ranges::find_if(overrides, [&](const auto& text) { return text.starts_with(key + "="); });
   return match == overrides.end() ? 0 : std::stoull(match->substr(key.size() + 1));

@@ -99,7 +99,8 @@ TEST_F(PollingThreadTest, OnlyTheSelectedThreadsCountTheirLongLoops) {
   add_thread({.duties = {{&main_agent_.shared}}, .counts_stalls = true});
   add_thread({.duties = {{&worker_agent_.shared}}});
   start_threads();
-  ASSERT_TRUE(wait_until([&] { return main_agent_.poll_count > kStallCount && worker_agent_.poll_count > kStallCount; }));
+  ASSERT_TRUE(
+      wait_until([&] { return main_agent_.poll_count > kStallCount && worker_agent_.poll_count > kStallCount; }));
   stop_threads();
   EXPECT_GE(statistics_.thread_stall_count, kStallCount);
   EXPECT_LE(statistics_.thread_stall_count, main_agent_.poll_count);
