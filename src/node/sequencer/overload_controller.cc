@@ -19,6 +19,8 @@ constexpr Nanoseconds kTargetExcessNs = RequestIntervalController::kTargetExcess
 constexpr Nanoseconds kLowPriorityExcessNs = kTargetExcessNs * 3 / 4;
 constexpr Nanoseconds kMaxExcessNs = 2 * kTargetExcessNs;
 constexpr Nanoseconds kMaxInputDelayNs = 4 * kTargetExcessNs;  // For requests above the share.
+// A request was sent with the interval of an earlier reply, so a rise counts only after this time and two delays.
+constexpr Nanoseconds kEnforcementLagNs = 8 * kMillisecond;
 constexpr Index kMinInFlightCount = 4;
 // A connection is far below its share if its requests are this many intervals apart.
 constexpr Nanoseconds kLightIntervalCount = 2;
@@ -66,8 +68,9 @@ bool OverloadController::try_admit_in_overload(Overload& overload, const Request
   const Nanoseconds arrival_time_ns = now_ns - request.input_delay_ns;
   if (2 * connection.mean_gap_ns < 3 * interval_ns) ++overload.limited_count;
   // The burst is twice a client's, because the network and the queues compress it.
-  const bool is_within_share = connection.pacer.try_pass_request(
-      arrival_time_ns, interval_ns, 2 * RequestPacer::get_burst_ns(interval_ns), request.is_query ? interval_ns : 0);
+  const bool is_within_share = connection.pacer.try_pass_request(arrival_time_ns, overload.enforced_interval_ns,
+                                                                 2 * RequestPacer::get_burst_ns(interval_ns),
+                                                                 request.is_query ? interval_ns : 0);
   // A refusal costs a worker as much as a commit, so it only helps against clients that have ignored the interval.
   const bool is_late = request.input_delay_ns > kMaxInputDelayNs &&
                        arrival_time_ns > overload.start_ns + kMaxInputDelayNs + 2 * interval_ns;
@@ -185,6 +188,9 @@ bool OverloadController::update_overload(Overload& overload, const DelaySample& 
        .refused_fraction = take_fraction(overload.refused_share_count),
        .limited_fraction = take_fraction(overload.limited_count),
        .active_count = get_active_count()});
+  const Nanoseconds rise_ns = overload.interval_ns - overload.enforced_interval_ns;
+  const Nanoseconds lag_ns = kEnforcementLagNs + 2 * sample.get_total_delay_ns();
+  overload.enforced_interval_ns += rise_ns < 0 ? rise_ns : rise_ns * sample.duration_ns / (sample.duration_ns + lag_ns);
   return overload.interval_ns != 0;
 }
 

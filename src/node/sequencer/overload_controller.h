@@ -75,6 +75,7 @@ class OverloadController {
     RequestIntervalController interval_controller;
     Nanoseconds start_ns = 0;
     Nanoseconds interval_ns = 0;
+    Nanoseconds enforced_interval_ns = 0;  // Follows a rise of interval_ns only as fast as clients can.
     Nanoseconds recent_stall_ns = 0;
     SteadyExcess excess;
     // Limits of the entries in flight.

@@ -243,6 +243,14 @@ TEST_F(OverloadControllerTest, FirstIntervalOfALargeSurgeIsAnEqualShareOfTheCapa
   EXPECT_GE(model_.get_controller().get_request_interval_ns(), 200 * kSecond / 15'000 / 2);
 }
 
+// Such a refusal would have waited as long as a commit.
+TEST_F(OverloadControllerTest, SaturatedWorkersDoNotRefuseGatewaysThatFollowTheInterval) {
+  start_model({.input_capacity = kCapacity});
+  const Result result = run_at(2 * kCapacity, 500 * kMillisecond);
+  EXPECT_GT(result.count_refusals(), 0);
+  EXPECT_EQ(result.leader_refusal_count, 0);
+}
+
 TEST_F(OverloadControllerTest, SurgeSoonAfterAFallOfTheLoadIsDetectedAtOnce) {
   start_model({.input_capacity = kCapacity});
   run_at(kPeakRate / 10, 130 * kMillisecond);
