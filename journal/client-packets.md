@@ -117,3 +117,16 @@ From the submission to the reply's arrival, p99 is still 18 to 22 there. The gue
 **Still open.** On a busy host with 3 workers, a load just above the capacity had a p99 of 200 for 0.5 s. The slowest requests were those of the busiest sessions on TCP. Their limit of bytes in flight, divided by a
 round trip of 10, is about their rate, so they probably queue in their own buffers, where the leader measures nothing. Up to eight connections of one client agent wait for the same reason. A refusal in the library
 by the age of its backlog would bound both. It was not built, because a bulk load that keeps its window full looks the same there.
+
+## Bundles
+
+[Earlier](#tried-without-gain), several sessions in one datagram were rejected because separate gateway processes gain nothing. That is still true. But a gateway process
+with many connections is the usual client, and no other change could lower the kernel's 4.4 µs per request on the workers and 5.2 on the generator.
+
+| Option | Assessment |
+|---|---|
+| One channel for a whole event loop | The fewest bytes, but a new identity, order and retransmission scheme, beside the old one for 0.3.0 |
+| GSO and GRO | As many packets on the wire, padded to one size |
+| **Sealed packets, concatenated** | Chosen. 26 bytes for each packet, and 16 more with TLS. Channels, keys and replay checks are unchanged |
+
+Replies bundle well without a search of the queue, because the requests of one datagram stay together in the log.
