@@ -20,6 +20,7 @@ Counters = dict[str, Counter[str]]
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 SECTOR_BYTES = 512
 MIN_THREAD_PERCENT = 3
+PACKET_COUNTS = {"InSegs", "OutSegs", "RetransSegs", "InDatagrams", "OutDatagrams", "RcvbufErrors"}
 
 
 def read_rows(path: str) -> list[list[str]]:
@@ -35,8 +36,9 @@ def read_host_counters() -> Counters:
         counters[f"link {name}"] = Counter(
             received_packets=int(values[1]), received_kb=int(values[0]) // 1000, sent_packets=int(values[9]),
             sent_kb=int(values[8]) // 1000, dropped_packets=int(values[3]) + int(values[11]))
-    udp_names, udp_counts = (row for row in read_rows("/proc/net/snmp") if row[0] == "Udp")
-    counters["udp"] = Counter(socket_overflows=int(udp_counts[udp_names.index("RcvbufErrors")]))
+    rows = read_rows("/proc/net/snmp")
+    for (protocol, *names), (_, *counts) in zip(rows[::2], rows[1::2]):
+        counters[protocol] = Counter({name: int(count) for name, count in zip(names, counts) if name in PACKET_COUNTS})
     for _, _, name, *values in read_rows("/proc/diskstats"):
         counters[f"disk {name}"] = Counter(writes=int(values[4]), written_kb=int(values[6]) * SECTOR_BYTES // 1000,
                                            busy_percent=int(values[9]) // 10)
