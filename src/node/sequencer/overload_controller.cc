@@ -11,6 +11,11 @@ constexpr Nanoseconds kPeriodNs = kMaxRequestIntervalNs;
 
 // With group commit, an entry waits for the write before its own. So a multiple of the unloaded delay is normal.
 constexpr Nanoseconds kNormalDelayFactor = 2;
+// A slow network's delay varies, and rises with the load long before its capacity. So a multiple of the round trip
+// above a threshold is normal too. See journal/separate-machines.md.
+constexpr Nanoseconds kMinSlowRoundTripNs = 250 * kMicrosecond;
+constexpr Nanoseconds kJitterFactor = 8;
+constexpr Nanoseconds kMaxJitterNs = 12 * kMillisecond;
 constexpr Nanoseconds kInitialUnloadedDelayNs = kSecond;  // Until the first commit.
 
 constexpr Nanoseconds kTargetExcessNs = RequestIntervalController::kTargetExcessNs;
@@ -59,7 +64,10 @@ void OverloadController::restart(Nanoseconds now_ns, Index last_index, Index app
 
 Nanoseconds OverloadController::get_base_delay_ns() const { return std::max(unloaded_delay_ns_, typical_delay_ns_); }
 
-Nanoseconds OverloadController::get_normal_delay_ns() const { return kNormalDelayFactor * get_base_delay_ns(); }
+Nanoseconds OverloadController::get_normal_delay_ns() const {
+  return kNormalDelayFactor * get_base_delay_ns() +
+         std::clamp<Nanoseconds>(kJitterFactor * (std::min(round_trip_ns_, unloaded_delay_ns_) - kMinSlowRoundTripNs), 0, kMaxJitterNs);
+}
 
 bool OverloadController::try_admit_in_overload(Overload& overload, const Request& request, Index in_flight_count,
                                                Nanoseconds now_ns) {
@@ -99,7 +107,9 @@ void OverloadController::record_cycle(Nanoseconds now_ns, Index last_index, Inde
   update_rates(*sample);
   if (!overload_) {
     if (get_active_count() >= OverloadDetector::kMinActiveCount) update_typical_delay(sample->commit_delay_ns);
-    if (!detector_.record_sample(*sample, {typical_delay_ns_, get_normal_delay_ns(), get_active_count()})) return;
+    // After an idle time, the typical delay is 0.
+    const Nanoseconds typical_delay_ns = std::min(get_base_delay_ns(), kMaxTypicalDelayNs);
+    if (!detector_.record_sample(*sample, {typical_delay_ns, get_normal_delay_ns(), get_active_count()})) return;
     start_overload(*sample, now_ns);
   }
   if (overload_ && !update_overload(*overload_, *sample)) {

@@ -46,6 +46,8 @@ class OverloadController {
     if (request.is_query) meter_.record_accepted_query();
     return true;
   }
+  // `round_trip_ns` is the shortest to a majority.
+  void set_round_trip(Nanoseconds round_trip_ns) { round_trip_ns_ = round_trip_ns; }
   // Call after each cycle's appends.
   void record_cycle(Nanoseconds now_ns, Index last_index, Index applied_index);
 
@@ -110,6 +112,7 @@ class OverloadController {
 
   Nanoseconds unloaded_delay_ns_ = 0;  // The shortest commit delay, unless revise_unloaded_delay has changed it.
   Nanoseconds typical_delay_ns_ = 0;   // The median commit delay of the last seconds without an overload.
+  Nanoseconds round_trip_ns_ = 0;
   // Moving averages, per nanosecond.
   double request_rate_ = 0;
   double admission_rate_ = 0;

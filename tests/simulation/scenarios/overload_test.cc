@@ -111,6 +111,19 @@ TEST_F(OverloadScenario, WaitIsBoundedOnASaturatedThread) {
   expect_bounded_overload(30'000, 20 * kMillisecond);  // Without load, a command takes up to 5 rounds.
 }
 
+// The link's queue starts the overload. Refusals cannot lower the rest of the delay.
+TEST_F(OverloadScenario, VaryingNetworkDelayDoesNotLowerTheGoodput) {
+  ClusterOptions options = get_options();
+  options.network.min_delay_ns = kMillisecond;
+  options.network.max_delay_ns = 5 * kMillisecond;
+  start_gateways(options);
+  get_network().set_host_rate(1, 10'000'000);
+  offer_load(16'000, kSecond);
+  const LoadResult result = offer_load(16'000, kSecond);
+  EXPECT_GE(result.ok_count, 8'800);  // 90% of the link.
+  EXPECT_LE(result.p99_ns, 50 * kMillisecond);
+}
+
 TEST_F(OverloadScenario, PausesOf40MsAndAFailoverCauseNoRefusal) {
   constexpr std::int64_t kRate = 4'000;
   start_gateways(get_options());
