@@ -85,3 +85,7 @@ From four commands per datagram on, the limit is no longer the tunnel's thread b
 
 **Faults,** in one run of 60 s at 60,000/s: a power loss of the leader, a partition of two voters with the leader from the other three, a power loss of all five, and a leader that only receives. A power loss drops the
 writes that were not synced, and the marker was deleted as in a reboot. All four gateways verified their 4.6 million commands, and the five replicas had equal checksums. Commits stopped for 4.3 s when all five restarted.
+
+## Questions for the fourth cluster
+
+Do bundles, paced by the client and packed by the workers, carry the peak there? What does each gain, and what is the next limit?

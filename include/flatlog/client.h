@@ -132,7 +132,7 @@ class EventLoop {
                                                     const RequestOptions& options = {}) = 0;
   [[nodiscard]] virtual SubmitResult submit_query(SessionHandle session, Bytes query,
                                                   const RequestOptions& options = {}) = 0;
-  // Sends the requests that were submitted with defers_send.
+  // Sends the requests that were submitted with defers_send, and those that wait for a poll to share a datagram.
   virtual void flush_requests() = 0;
   // Finishes the session's unfinished requests as their timeouts would. The next poll returns the completions.
   virtual void expire_requests(SessionHandle session) = 0;

@@ -39,6 +39,7 @@ DatagramChannel::~DatagramChannel() { explicit_bzero(&keys_, sizeof(keys_)); }
 void DatagramChannel::open_channel(std::uint64_t channel_id, const Connection& connection) {
   channel_id_ = channel_id;
   remote_ = connection.get_info().remote;
+  max_bundle_bytes_ = get_max_bundle_bytes(connection.get_info().max_segment_bytes);
   keys_ = connection.derive_packet_keys(channel_id);
   congestion_window_bytes_ = kInitialWindowBytes;
   if (is_validated_) return;
@@ -76,6 +77,7 @@ void DatagramChannel::close_channel() {
 // ends the wait, so a past queue cannot delay a request by more than the present response time.
 Nanoseconds DatagramChannel::get_batch_end_ns() const {
   if (queue_delay_ns_ <= kMinBatchQueueDelayNs || !is_awaiting_replies()) return 0;
+  if (accepts_bundles_ && context_.datagrams.has_queued_packets()) return 0;  // It shares their datagram.
   return send_time_ns_ + kBatchIntervalFactor * (queue_delay_ns_ - kMinBatchQueueDelayNs);
 }
 
@@ -90,7 +92,7 @@ void DatagramChannel::append_attempt(const Request& request) {
                                request.completion.is_query};
   in_flight_bytes_ += size_bytes;
   send_time_ns_ = context_.now_ns;
-  append_frame(request, next_number_++);
+  append_frame(Socket::kFirstTransmission, request, next_number_++);
 }
 
 void DatagramChannel::flush_attempts() {
@@ -98,8 +100,9 @@ void DatagramChannel::flush_attempts() {
   context_.datagrams.flush_packets();
 }
 
-void DatagramChannel::append_frame(const Request& request, std::uint32_t number) {
-  const MutableBytes frame = context_.datagrams.get_next_body().subspan(body_size_bytes_, get_frame_size(request));
+void DatagramChannel::append_frame(Socket socket, const Request& request, std::uint32_t number) {
+  const MutableBytes frame =
+      context_.datagrams.get_next_body(socket).subspan(body_size_bytes_, get_frame_size(request));
   RequestHeader header = make_request_header(request, commands_.get_mark());
   header.frame.reserved = static_cast<std::uint16_t>(number - first_number_);
   store_struct(frame, header);
@@ -112,8 +115,11 @@ PacketHeader DatagramChannel::make_packet_header() {
 }
 
 void DatagramChannel::queue_packet(Socket socket) {
-  context_.datagrams.queue_packet(socket, {.remote = remote_, .accepts_bundles = accepts_bundles_}, keys_.sending,
-                                  make_packet_header(), std::exchange(body_size_bytes_, 0));
+  const PacketRoute route{
+      .remote = remote_, .accepts_bundles = accepts_bundles_, .max_bundle_bytes = max_bundle_bytes_};
+  if (context_.datagrams.queue_packet(socket, route, keys_.sending, make_packet_header(),
+                                      std::exchange(body_size_bytes_, 0)))
+    get_attempt(next_number_ - 1).is_in_large_bundle = true;
 }
 
 void DatagramChannel::send_ping() { context_.datagrams.send_ping(remote_, keys_.sending, make_packet_header()); }
@@ -150,6 +156,7 @@ bool DatagramChannel::accept_reply(const ReplyHeader& reply, Socket socket, Nano
         std::min(kMaxWindowBytes,
                  congestion_window_bytes_ + kMaxPacketBodyBytes * attempt.size_bytes / congestion_window_bytes_);
   }
+  if (attempt.is_in_large_bundle) context_.datagrams.record_large_bundle_reply(socket);
   silent_timeout_count_ = 0;
   is_awaiting_new_leader_ = false;
   finish_attempt(attempt);
@@ -161,6 +168,7 @@ bool DatagramChannel::accept_reply(const ReplyHeader& reply, Socket socket, Nano
 // One late reply raises the queue delay only by half, and one early reply ends it.
 void DatagramChannel::record_path_delay(Nanoseconds delay_ns) {
   if (delay_ns <= 0) return;  // A step of a wall clock has falsified a kernel timestamp.
+  context_.datagrams.record_path_delay(delay_ns);
   min_path_delay_ns_ = std::min(min_path_delay_ns_, delay_ns);
   const Nanoseconds excess_ns = delay_ns - min_path_delay_ns_;
   queue_delay_ns_ = std::min(excess_ns, (queue_delay_ns_ + excess_ns) / 2);
@@ -236,7 +244,7 @@ void DatagramChannel::retransmit_attempts() {
     }
     Request& request = *find_request(attempt);
     ++request.completion.attempt_count;
-    append_frame(request, number);
+    append_frame(Socket::kRetransmission, request, number);
   }
   if (body_size_bytes_ > 0) queue_packet(Socket::kRetransmission);
   context_.datagrams.flush_packets();

@@ -70,6 +70,7 @@ class DatagramChannel : public TimerNode {
     Nanoseconds send_time_ns = 0;
     std::uint16_t size_bytes = 0;  // 0 once it is answered or given up.
     bool is_query = false;
+    bool is_in_large_bundle = false;  // Set only for the last attempt of a packet.
   };
 
   [[nodiscard]] Attempt& get_attempt(std::uint32_t number) {
@@ -80,7 +81,7 @@ class DatagramChannel : public TimerNode {
 
   [[nodiscard]] Nanoseconds get_base_timeout_ns() const;
 
-  void append_frame(const Request& request, std::uint32_t number);
+  void append_frame(DatagramEndpoint::Socket socket, const Request& request, std::uint32_t number);
   PacketHeader make_packet_header();
   void queue_packet(DatagramEndpoint::Socket socket);
   void record_path_delay(Nanoseconds delay_ns);
@@ -96,6 +97,7 @@ class DatagramChannel : public TimerNode {
 
   std::uint64_t channel_id_ = 0;
   IpEndpoint remote_;
+  std::size_t max_bundle_bytes_ = 0;
   PacketKeys keys_;
   bool is_validated_ = false;
   bool accepts_bundles_ = false;

@@ -12,32 +12,56 @@ constexpr Nanoseconds kMinTimeoutNs = 400 * kMicrosecond;
 constexpr double kLateReplyFactor = 1.25;
 constexpr double kTimelyReplyFactor = 0.999;
 constexpr double kMaxTimeoutFactor = 4;
+constexpr std::size_t kSocketCount = 2;
+// A path that loses every large bundle, this often and for this long, has a lower MTU than its two hosts.
+constexpr std::size_t kMinLossCount = 16;
+constexpr Nanoseconds kMinLossDurationNs = 500 * kMillisecond;
+constexpr Nanoseconds kSuspensionNs = 60 * kSecond;
 
 }  // namespace
 
-DatagramEndpoint::DatagramEndpoint(Network& network, Poller& poller, std::uint64_t first_poller_token)
-    : sockets_(network.create_client_sockets(2)), cipher_(network.create_packet_cipher()), input_buffers_(kBatchSize) {
+DatagramEndpoint::DatagramEndpoint(Network& network, Poller& poller, std::uint64_t first_poller_token,
+                                   const Nanoseconds& now_ns)
+    : now_ns_(now_ns),
+      sockets_(network.create_client_sockets(kSocketCount)),
+      cipher_(network.create_packet_cipher()),
+      input_buffers_(kBatchSize),
+      outputs_(kSocketCount) {
   poller.add_sockets(*sockets_, first_poller_token);
 }
 
-void DatagramEndpoint::queue_packet(Socket socket, const PacketRoute& route, const PacketKey& key,
-                                    const PacketHeader& header, std::size_t body_size_bytes) {
-  CHECK(output_->is_empty() || socket == output_socket_);
-  output_socket_ = socket;
-  output_->add_packet(route, cipher_.get(), key, header, body_size_bytes);
-  if (output_->is_full()) flush_packets();
+bool DatagramEndpoint::queue_packet(Socket socket, PacketRoute route, const PacketKey& key, const PacketHeader& header,
+                                    std::size_t body_size_bytes) {
+  if (socket == Socket::kRetransmission || now_ns_ < suspended_until_ns_) route.max_bundle_bytes = kMaxDatagramBytes;
+  Output& output = get_output(socket);
+  const std::size_t size_bytes = output.add_packet(route, cipher_.get(), key, header, body_size_bytes);
+  if (output.is_full()) send_packets();
+  return size_bytes > kMaxDatagramBytes;
 }
 
 // It has the maximum size, so that a path that drops large datagrams is not used.
 void DatagramEndpoint::send_ping(const IpEndpoint& remote, const PacketKey& key, const PacketHeader& header) {
-  std::ranges::fill(get_next_body(), std::byte{0});
+  std::ranges::fill(get_next_body(Socket::kFirstTransmission), std::byte{0});
   queue_packet(Socket::kFirstTransmission, {remote}, key, header, kMaxPacketBodyBytes);
   flush_packets();
 }
 
 void DatagramEndpoint::flush_packets() {
-  if (output_->is_empty() || (is_batching_ && !output_->is_full())) return;
-  sockets_->send_datagrams(static_cast<std::size_t>(output_socket_), output_->take_datagrams());
+  if (!is_batching_ && now_ns_ >= get_flush_deadline()) send_packets();
+}
+
+void DatagramEndpoint::send_packets() {
+  pacer_.record_batch(now_ns_);
+  for (std::size_t index = 0; index < kSocketCount; ++index) {
+    if (!outputs_[index].is_empty()) sockets_->send_datagrams(index, outputs_[index].take_datagrams());
+  }
+}
+
+void DatagramEndpoint::record_large_bundle_reply(Socket socket) {
+  loss_count_ = socket == Socket::kFirstTransmission ? 0 : loss_count_ + 1;
+  if (loss_count_ == 1) first_loss_ns_ = now_ns_;
+  if (loss_count_ >= kMinLossCount && now_ns_ - first_loss_ns_ >= kMinLossDurationNs)
+    suspended_until_ns_ = now_ns_ + kSuspensionNs;
 }
 
 std::span<const Datagram> DatagramEndpoint::receive_packets(Socket socket, std::size_t max_count) {

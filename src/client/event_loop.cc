@@ -73,13 +73,10 @@ class PollingEventLoop final : public EventLoop {
   }
 
   void flush_requests() override {
-    if (deferred_sessions_.is_empty()) return;
+    send_deferred_requests();
+    if (!context_.datagrams.has_queued_packets()) return;
     check_process();
-    // The retransmission timeout starts at the send, which may be long after the last submit.
-    read_clock();
-    context_.datagrams.batch_packets([this] {
-      while (ClientSession* session = deferred_sessions_.pop_front()) session->send_requests();
-    });
+    context_.datagrams.send_packets();
   }
 
   void expire_requests(SessionHandle handle) override { get_open_session(handle).expire_requests(); }
@@ -155,7 +152,7 @@ class PollingEventLoop final : public EventLoop {
   [[nodiscard]] Nanoseconds get_next_deadline() const {
     return std::min({context_.tracker.get_next_deadline(), context_.dialer.get_next_deadline(),
                      context_.request_timers.get_next_deadline(), context_.session_timers.get_next_deadline(),
-                     context_.datagram_timers.get_next_deadline()});
+                     context_.datagram_timers.get_next_deadline(), context_.datagrams.get_flush_deadline()});
   }
 
   SessionHandle allocate_handle() {
@@ -203,6 +200,16 @@ class PollingEventLoop final : public EventLoop {
     return result;
   }
 
+  void send_deferred_requests() {
+    if (deferred_sessions_.is_empty()) return;
+    check_process();
+    // The retransmission timeout starts at the send, which may be long after the last submit.
+    read_clock();
+    context_.datagrams.batch_packets([this] {
+      while (ClientSession* session = deferred_sessions_.pop_front()) session->send_requests();
+    });
+  }
+
   template <typename Predicate>
   bool wait_for_sessions(Nanoseconds timeout_ns, Predicate predicate) {
     const Nanoseconds deadline_ns = compute_deadline(read_clock(), timeout_ns);
@@ -220,7 +227,7 @@ class PollingEventLoop final : public EventLoop {
   // Runs at least one step.
   template <typename Condition>
   bool run_until(Condition condition, Nanoseconds deadline_ns) {
-    flush_requests();
+    send_deferred_requests();
     for (;;) {
       run_step(condition() ? 0 : deadline_ns);
       if (condition()) return true;

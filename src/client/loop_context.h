@@ -31,7 +31,8 @@ struct LoopContext {
         poller(network.create_poller()),
         tracker(config, network, *poller, {.idle_timeout_ns = options.retransmission_timeout_ns, .listener = &loans}),
         dialer(network, *poller, tracker, options),
-        datagrams(network, *poller, std::bit_cast<std::uint64_t>(PollerToken{0, PollerToken::kDatagramSockets})),
+        datagrams(network, *poller, std::bit_cast<std::uint64_t>(PollerToken{0, PollerToken::kDatagramSockets}),
+                  now_ns),
         pool(options.max_requests, options.payload_pool_bytes) {
     request_timers.reserve_timers(options.max_requests);
   }

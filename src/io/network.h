@@ -23,6 +23,7 @@ struct ConnectionInfo {
   std::uint64_t identity = 0;  // Checksum of the remote certificate's subject; 0 without TLS.
   IpEndpoint local;
   IpEndpoint remote;
+  std::size_t max_segment_bytes = 0;  // TCP's, on Channel::kClient. It reflects the MTU of both hosts. 0 if unknown.
   bool has_observer_certificate = false;  // Both describe the remote side.
   bool has_learner_certificate = false;
   std::uint8_t withheld_roles = 0;  // The CommandRole bits that the remote certificate lacks.

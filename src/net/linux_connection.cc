@@ -66,6 +66,10 @@ void LinuxConnection::set_info(const ConnectionInfo& info) {
   const auto [local, remote] = get_connection_addresses(socket_.get()).value_or(ConnectionAddresses{});
   info_.local = convert_to_endpoint(*local.get_pointer());
   info_.remote = convert_to_endpoint(*remote.get_pointer());
+  int segment_bytes = 0;
+  socklen_t size_bytes = sizeof(segment_bytes);
+  getsockopt(socket_.get(), IPPROTO_TCP, TCP_MAXSEG, &segment_bytes, &size_bytes);
+  info_.max_segment_bytes = segment_bytes;
 }
 
 PacketKeys LinuxConnection::derive_packet_keys(std::uint64_t channel_id) const {

@@ -68,6 +68,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   options.network.buffer_size_bytes = draw_one_of(random, {2, 16, 256}) * kKibibyte;
   options.network.short_transfer_probability = draw_one_of(random, {0.0, 0.0, 0.2});
   options.network.has_peer_datagrams = options.seed % 4 != 0;
+  options.network.max_segment_bytes = options.seed % 3 == 0 ? 8948 : 1448;
   options.config.replication_mode = options.seed % 5 < 2 ? ReplicationMode::kRelayed : ReplicationMode::kAuto;
   options.network.handshake_timeout_ns = 200 * kMillisecond;
   options.network.keepalive_timeout_ns = draw_one_of(random, {500, 3000}) * kMillisecond;

@@ -97,7 +97,7 @@ void SimulatedClient::poll_loop() {
 // The simulated cipher does not encrypt.
 void SimulatedClient::record_datagram(std::size_t socket_index, Bytes datagram) {
   const bool is_retransmission = socket_index == static_cast<std::size_t>(DatagramEndpoint::Socket::kRetransmission);
-  PacketBuffer buffer;
+  BundleBuffer buffer;
   copy_bytes(buffer, datagram);
   visit_packets({MutableBytes(buffer).first(datagram.size())}, [&](const Datagram& packet) {
     Bytes body = get_packet_body(packet.bytes);

@@ -48,7 +48,8 @@ struct NetworkConditions {
   Nanoseconds max_frame_delay_ns = 100 * kMillisecond;
   bool drops_frames_on_blocked_link = false;  // Otherwise they wait, like the bytes of other channels.
 
-  bool has_peer_datagrams = false;  // For new connections. A FrameFilter of frames does not see them.
+  bool has_peer_datagrams = false;    // For new connections. A FrameFilter of frames does not see them.
+  std::size_t max_segment_bytes = 0;  // As in ConnectionInfo, for new connections.
   bool has_datagram_timestamps = false;
   double datagram_loss_probability = 0;
   double datagram_duplication_probability = 0;

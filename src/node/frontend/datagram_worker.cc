@@ -26,7 +26,7 @@ DatagramWorker::DatagramWorker(const ReplicaView& replica, const DatagramService
       index_(worker_index),
       cipher_(replica.network.create_packet_cipher()),
       requests_(arena, replica.config.queue_size_bytes),
-      input_buffers_(arena.allocate_array<PacketBuffer>(kMaxDatagramBatch)),
+      input_buffers_(arena.allocate_array<BundleBuffer>(kMaxDatagramBatch)),
       replies_(arena.allocate_array<DatagramReply>(kMaxRepliesPerPoll)),
       output_(arena.allocate_array<PacketBatch<kMaxDatagramBatch>>(1).front()),
       packet_number_(std::uint64_t{worker_index} << kWorkerIndexShift) {}

@@ -57,7 +57,7 @@ class DatagramWorker final : public Agent {
   const std::size_t index_;
   std::unique_ptr<PacketCipher> cipher_;
   RecordQueue requests_;
-  std::span<PacketBuffer> input_buffers_;
+  std::span<BundleBuffer> input_buffers_;
   std::span<DatagramReply> replies_;
   std::array<Datagram, kMaxDatagramBatch> input_;
   PacketBatch<kMaxDatagramBatch>& output_;

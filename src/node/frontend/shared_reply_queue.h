@@ -7,6 +7,7 @@
 
 #include "base/arena.h"
 #include "base/prefetch.h"
+#include "base/units.h"
 #include "protocol/client_messages.h"
 
 namespace flatlog {
@@ -56,19 +57,15 @@ class SharedReplyQueue {
     return tail_.load(std::memory_order_acquire) - head;
   }
 
-  // Any thread. Takes the fraction 1 / `share_divisor` of the waiting replies, but at least one and `min_count`, and
-  // then those that follow and can share their datagram. Returns their count.
+  // Any thread. Takes at least one of the waiting replies and `min_count`, and then as many as make its share of
+  // datagrams: the fraction 1 / `share_divisor` of their count, or more after a slow commit. Returns their count.
   std::size_t take_replies(std::span<DatagramReply> replies, std::size_t share_divisor, std::size_t min_count = 1) {
     for (std::uint64_t head = head_.load(std::memory_order_acquire);;) {
       const std::uint64_t waiting_count = tail_.load(std::memory_order_acquire) - head;
       if (waiting_count == 0) return 0;
-      const std::size_t max_count = std::min<std::uint64_t>(waiting_count, replies.size());
-      std::size_t count = 0;
-      do {
-        copy_slot(get_slot(head + count), replies[count]);
-        ++count;
-      } while (count < max_count && (count < std::max(waiting_count / share_divisor, min_count) ||
-                                     can_share_datagram(get_slot(head + count), replies.first(count))));
+      const std::size_t count =
+          copy_replies(head, replies.first(std::min<std::uint64_t>(waiting_count, replies.size())),
+                       waiting_count / share_divisor, min_count);
       if (head_.compare_exchange_strong(head, head + count, std::memory_order_acq_rel)) return count;
     }
   }
@@ -77,15 +74,31 @@ class SharedReplyQueue {
   static constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
   static constexpr std::size_t kPrefetchDistance = 16;
   static constexpr std::size_t kRepliesPerBundle = 10;  // With the ledger's results and TLS.
+  // A datagram takes about 4 us to send, so the last one of a worker's share waits for 1/32 of the commit's delay.
+  static constexpr Nanoseconds kCommitDelayPerDatagramNs = 128 * kMicrosecond;
 
   struct alignas(kCacheLineBytes) Slot {
     std::array<std::atomic<std::uint64_t>, sizeof(DatagramReply) / kWordBytes> words;
   };
 
-  static bool can_share_datagram(const Slot& slot, std::span<const DatagramReply> replies) {
-    return slot.words[0].load(std::memory_order_relaxed) == replies.back().channel_id ||
-           (replies.size() < kRepliesPerBundle &&
-            slot.words[1].load(std::memory_order_relaxed) == replies.back().remote_port);
+  // The count of datagrams is an estimate, which tells clients apart by the low byte of their ports.
+  std::size_t copy_replies(std::uint64_t position, std::span<DatagramReply> replies, std::size_t max_datagram_count,
+                           std::size_t min_count) const {
+    copy_slot(get_slot(position), replies.front());
+    if (replies.size() == 1) return 1;
+    max_datagram_count = std::max<std::size_t>(max_datagram_count,
+                                               1 + replies.front().header.commit_delay_ns / kCommitDelayPerDatagramNs);
+    std::array<std::uint8_t, 256> reply_counts{};
+    reply_counts[replies.front().remote_port % reply_counts.size()] = 1;
+    for (std::size_t count = 1, datagram_count = 1; count < replies.size(); ++count) {
+      const Slot& slot = get_slot(position + count);
+      const std::uint64_t remote_port = slot.words[1].load(std::memory_order_relaxed);
+      const bool starts_datagram = reply_counts[remote_port % reply_counts.size()]++ % kRepliesPerBundle == 0 &&
+                                   slot.words[0].load(std::memory_order_relaxed) != replies[count - 1].channel_id;
+      if (starts_datagram && ++datagram_count > max_datagram_count && count >= min_count) return count;
+      copy_slot(slot, replies[count]);
+    }
+    return replies.size();
   }
 
   static std::size_t count_words(const FrameHeader& frame) {

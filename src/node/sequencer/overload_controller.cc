@@ -66,7 +66,8 @@ Nanoseconds OverloadController::get_base_delay_ns() const { return std::max(unlo
 
 Nanoseconds OverloadController::get_normal_delay_ns() const {
   return kNormalDelayFactor * get_base_delay_ns() +
-         std::clamp<Nanoseconds>(kJitterFactor * (std::min(round_trip_ns_, unloaded_delay_ns_) - kMinSlowRoundTripNs), 0, kMaxJitterNs);
+         std::clamp<Nanoseconds>(kJitterFactor * (std::min(round_trip_ns_, unloaded_delay_ns_) - kMinSlowRoundTripNs),
+                                 0, kMaxJitterNs);
 }
 
 bool OverloadController::try_admit_in_overload(Overload& overload, const Request& request, Index in_flight_count,

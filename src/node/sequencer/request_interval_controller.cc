@@ -70,7 +70,8 @@ Nanoseconds RequestIntervalController::update_interval(const Load& load) {
   const double mean_gap_ns = static_cast<double>(load.active_count) / load.request_rate;
   // After a lull the interval may limit nobody, and the integral term would need many lags to return from there.
   // With a long lag, the error stays below its maximum.
-  if ((error == kMaxError || load.commit_excess_ns > kMaxCommitExcessNs) && !is_stalled) steady_interval_ns_ = std::max(steady_interval_ns_, mean_gap_ns / 2);
+  if ((error == kMaxError || load.commit_excess_ns > kMaxCommitExcessNs) && !is_stalled)
+    steady_interval_ns_ = std::max(steady_interval_ns_, mean_gap_ns / 2);
   // Clients that ignore the interval keep the delay high at any value, and must not starve those that follow it. So a
   // share stops falling at half of what the mean connection sends. At the start of a surge, all still send more.
   const double max_interval_ns =

@@ -17,10 +17,11 @@ class DatagramClientScenario : public Scenario {
   };
 
   // Returns with an open channel and a measured response time.
-  void start_client(const SimulatedClientOptions& options = {}) {
+  void start_client(const SimulatedClientOptions& options = {}, std::size_t max_segment_bytes = 1448) {
     ClusterOptions cluster_options{.replica_count = 3, .node = {.client_agent_count = 2}};
     cluster_options.config.queue_size_bytes = cluster_options.config.ring_size_bytes = 256 * kKibibyte;
     cluster_options.config.segment_size_bytes = 512 * kKibibyte;
+    cluster_options.network.max_segment_bytes = max_segment_bytes;
     start_cluster(cluster_options);
     client_ = &get_cluster().add_client(options);
     get_network().set_datagram_filter([this](HostId source, HostId destination, Bytes bytes) {
@@ -30,7 +31,7 @@ class DatagramClientScenario : public Scenario {
       }
       if (source != client_->get_host_id()) return true;
       sent_packets_.push_back({load_struct<PacketHeader>(bytes), bytes.size()});
-      return !take_drop(dropped_request_count_);
+      return bytes.size() <= path_limit_bytes_ && !take_drop(dropped_request_count_);
     });
     advance_time(100 * kMillisecond);
     for (int count = 0; count < 20; ++count) commit_batch(1);
@@ -71,6 +72,7 @@ class DatagramClientScenario : public Scenario {
   SimulatedClient* client_ = nullptr;
   std::vector<SentPacket> sent_packets_;
   std::size_t received_count_ = 0;  // Datagrams.
+  std::size_t path_limit_bytes_ = kMaxBundleBytes;
   // The next packets to drop.
   std::size_t dropped_request_count_ = 0;
   std::size_t dropped_reply_count_ = 0;
@@ -120,6 +122,50 @@ TEST_F(DatagramClientScenario, SessionsOfOneLoopShareDatagramsInBothDirections) 
   ASSERT_EQ(sent_packets_.size(), 1);
   EXPECT_EQ(sent_packets_[0].header.channel_id, kBundleMarker);
   EXPECT_LE(received_count_, 2);
+}
+
+TEST_F(DatagramClientScenario, BundlesHaveTheSizeOfJumboFrames) {
+  start_client({.session_count = 8}, 8948);
+  EXPECT_EQ(commit_batch(12, kLargestDatagramCommandBytes), 12);
+  ASSERT_EQ(sent_packets_.size(), 2);
+  EXPECT_EQ(sent_packets_[0].size_bytes, sizeof(kBundleMarker) + 6 * (2 + kMaxDatagramBytes));
+}
+
+TEST_F(DatagramClientScenario, PathThatDropsLargeBundlesGetsSmallOnes) {
+  start_client({.session_count = 8}, 8948);
+  path_limit_bytes_ = kMaxDatagramBytes;
+  for (const Nanoseconds end_ns = get_now_ns() + kSecond; get_now_ns() < end_ns;) commit_batch(8, 512);
+  sent_packets_.clear();
+  EXPECT_EQ(commit_batch(8, 512), 8);
+  for (const SentPacket& packet : sent_packets_) EXPECT_LE(packet.size_bytes, kMaxDatagramBytes);
+}
+
+TEST_F(DatagramClientScenario, OccasionalLossesKeepLargeBundles) {
+  start_client({.session_count = 8}, 8948);
+  for (int count = 0; count < 100; ++count, advance_time(10 * kMillisecond)) {
+    dropped_request_count_ = count % 2;
+    commit_batch(8, 512);
+  }
+  sent_packets_.clear();
+  commit_batch(8, 512);
+  EXPECT_GT(sent_packets_.at(0).size_bytes, kMaxDatagramBytes);
+}
+
+TEST_F(DatagramClientScenario, SustainedLoadOnALongPathSharesDatagrams) {
+  start_client({.session_count = 8});
+  set_network_delay(4 * kMillisecond);
+  for (const Nanoseconds end_ns = get_now_ns() + 11 * kSecond; get_now_ns() < end_ns;) commit_batch(1);
+  // New channels take the longer round trip for their shortest, so no session delays its packets.
+  for (int count = 0; count < 50; ++count) client_->replace_session();
+  advance_time(kSecond);
+  sent_packets_.clear();
+  std::vector<CommandId> ids;
+  for (; ids.size() < 200; advance_time(30 * kMicrosecond)) ids.push_back(client_->submit_command());
+  const Nanoseconds end_ns = get_now_ns();
+  advance_time(300 * kMicrosecond);
+  EXPECT_LE(sent_packets_.size(), 40);
+  expect_commits(ids);
+  EXPECT_LT(get_now_ns() - end_ns, 18 * kMillisecond);
 }
 
 TEST_F(DatagramClientScenario, LostBundleIsSentAgainByEachSession) {

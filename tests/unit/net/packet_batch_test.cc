@@ -65,6 +65,20 @@ TEST_F(PacketBatchTest, BundleHasAtMostTheSizeOfADatagramAndKeepsTheOrder) {
   EXPECT_THAT(take_channel_ids(), ElementsAre(ChannelIds{1, 1}, ChannelIds{2}, ChannelIds{2, 3}));
 }
 
+TEST(BundleTest, SizeFollowsTheSegmentSizeWithinItsLimits) {
+  for (const std::size_t segment_bytes : {0, 536, 1448, 1460}) EXPECT_EQ(get_max_bundle_bytes(segment_bytes), 1400);
+  EXPECT_EQ(get_max_bundle_bytes(8960), 8900);
+  EXPECT_EQ(get_max_bundle_bytes(65'483), 8900);
+}
+
+TEST(BundleTest, PacketAboveTheMaximumSizeIsIgnored) {
+  BundleBuffer buffer{};
+  store_struct(MutableBytes(buffer).subspan(sizeof(kBundleMarker)), BundledPacketSize{kMaxDatagramBytes + 1});
+  EXPECT_THAT(get_channel_ids({buffer}), IsEmpty());
+  buffer.fill(std::byte{1});
+  EXPECT_THAT(get_channel_ids({MutableBytes(buffer).first(kMaxDatagramBytes + 1)}), IsEmpty());
+}
+
 TEST_F(PacketBatchTest, OnlyPacketsOfOneRouteShareABundle) {
   add_packet(1);
   add_packet(2, 100, {{{1}, 2}, {}, true});

@@ -45,6 +45,20 @@ TEST_F(SharedReplyQueueTest, TakesOneBundleOfRepliesToOnePort) {
   for (const std::size_t count : {10, 2, 1}) EXPECT_EQ(queue_.take_replies(replies_, 100), count);
 }
 
+TEST_F(SharedReplyQueueTest, SlowCommitLetsOneWorkerFillTheDatagramsOfInterleavedClients) {
+  for (const std::uint32_t commit_delay_ns : {50 * kMicrosecond, 300 * kMicrosecond}) {
+    for (std::uint64_t channel_id = 1; channel_id <= 12; ++channel_id) {
+      DatagramReply reply = create_reply(channel_id, 1);
+      reply.remote_port = channel_id % 3;
+      reply.header.commit_delay_ns = commit_delay_ns;
+      queue_.push_reply(reply);
+    }
+    queue_.publish_replies();
+    EXPECT_EQ(queue_.take_replies(replies_, 100), commit_delay_ns < 100 * kMicrosecond ? 1 : 12);
+    queue_.take_replies(replies_, 1);
+  }
+}
+
 TEST_F(SharedReplyQueueTest, FullQueueDropsTheNewReplies) {
   for (Sequence sequence = 1; sequence <= kCapacity + 3; ++sequence) queue_.push_reply(create_reply(1, sequence));
   queue_.publish_replies();
