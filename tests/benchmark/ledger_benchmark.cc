@@ -89,12 +89,19 @@ class Benchmark {
     time_commands(options_.account_count + kAcquirerCount,
                   [&](AccountId id) { return pad_request(make_deposit({}, id, kMaxBalance / 2)); });
     time_commands(options_.hold_count, [&](std::size_t number) { return open_hold(number); });
-    // Each pair of commands captures a random hold and opens its successor.
-    std::size_t number = 0;
-    const auto make_command = [&](std::size_t count) {
-      if (count % 2 == 0) return capture_hold(number = random_() % options_.hold_count);
-      holds_.replace_hold(number);
-      return open_hold(number);
+    // A command captures a random hold, or opens the successor of a captured one. No branch predictor can tell which.
+    constexpr std::size_t kMaxCapturedCount = 16;
+    std::vector<std::size_t> captured_numbers;
+    const auto make_command = [&](std::size_t /*count*/) {
+      const std::size_t number = random_() % options_.hold_count;
+      if (captured_numbers.size() <= random_() % kMaxCapturedCount &&
+          std::ranges::count(captured_numbers, number) == 0) {
+        return capture_hold(captured_numbers.emplace_back(number));
+      }
+      const std::size_t captured_number = captured_numbers.front();
+      captured_numbers.erase(captured_numbers.begin());
+      holds_.replace_hold(captured_number);
+      return open_hold(captured_number);
     };
     time_commands(2 * options_.retention_s * 300'000, make_command);
     const double command_ns = time_commands(options_.command_count / 2 * 2, make_command);
