@@ -104,6 +104,15 @@ class AccountTable {
     account.held += new_amount - old_amount;
   }
 
+  // Frees a hold of `amount`, and books `debit` against the external balance.
+  void settle_hold(AccountSlot slot, Amount amount, Amount debit) {
+    Account& account = accounts_.edit_row(slot);
+    CHECK_LE(amount, account.held);
+    account.held -= amount;
+    account.posted -= static_cast<Balance>(debit);
+    external_balances_[account.currency] += debit;
+  }
+
   // Books `change` against the external balance.
   void post_external(AccountSlot slot, Balance change) {
     Account& account = accounts_.edit_row(slot);

@@ -111,7 +111,24 @@ Nanoseconds CardLedger::get_next_deadline() const {
   prefetcher_.prefetch_requests(commands, accounts_, table_, packed_, version_2_holds_);
 }
 
-void CardLedger::expire_rows() {
+[[gnu::flatten]] void CardLedger::run_timers() {
+  const IdWindow::Time time = get_time();
+  if (get_earliest_deadline_s() <= time.now_s) expire_rows();
+  window_.advance_time(time);
+  for (std::size_t count = 0; count < kMaxOutcomeRemovalsPerEntry; ++count) {
+    const std::int64_t origin_time_s = table_.get_first_origin_time_s();
+    if (table_.get_outcome_count() == 0 || !window_.may_remove_outcome(origin_time_s, time)) {
+      // A deadline that saturates can be overdue from the start.
+      if (time.now_s < std::min(get_earliest_deadline_s(), IdWindow::kMaxTimeS))
+        idle_end_ns_ = (time.now_s + 1) * kSecond;
+      return;
+    }
+    window_.record_removal(origin_time_s, time);
+    table_.remove_first_outcome();
+  }
+}
+
+[[gnu::noinline]] void CardLedger::expire_rows() {
   for (std::size_t count = 0; count < kMaxTimersPerEntry && get_earliest_deadline_s() <= get_now_s(); ++count) {
     if (get_earliest_deadline_s() == table_.get_earliest_deadline_s()) {
       expire_row(table_.find_earliest_row(accounts_));
@@ -138,13 +155,6 @@ void CardLedger::release_expired_hold(const HoldRow& hold) {
   if (expiry_observer_) expiry_observer_(make_expiry(make_hold_record(hold), accounts_.get_account(hold.account_slot)));
 }
 
-[[gnu::flatten]] void CardLedger::remove_outcomes() {
-  for (std::size_t count = 0; count < kMaxOutcomeRemovalsPerEntry && may_remove_first_outcome(); ++count) {
-    window_.record_removal(table_.get_first_origin_time_s(), get_time());
-    table_.remove_first_outcome();
-  }
-}
-
 HoldRecord CardLedger::make_hold_record(const HoldRow& hold) const {
   return {.hold_id = hold.hold_id,
           .account_id = accounts_.get_account(hold.account_slot).id,
@@ -162,6 +172,7 @@ void CardLedger::save_snapshot(SnapshotView& view, SnapshotOutput& output, const
 }
 
 void CardLedger::load_snapshot(SnapshotInput& input, HeldSum& held_sum) {
+  idle_end_ns_ = 0;
   window_.load_snapshot(input, get_time());
   table_.load_snapshot(input, settings_.max_card_records, accounts_.get_account_count(), held_sum);
   packed_.load_snapshot(input, get_now_s(), accounts_.get_account_count(), held_sum);

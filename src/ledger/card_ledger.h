@@ -39,6 +39,7 @@ class CardLedger {
   // Call after each change of the constructor's `settings`.
   void apply_settings() {
     packed_.set_capacity(settings_.max_packed_holds);
+    idle_end_ns_ = 0;
     // A message adds at most an outcome or a batch, and a hold.
     ample_unused_count_ =
         count_reserved_records(Priority::kRequest, settings_.max_card_records, settings_.max_card_records) + 2;
@@ -49,14 +50,14 @@ class CardLedger {
   [[nodiscard]] std::size_t execute_query(Bytes query, ResultBuffer buffer) const;
   [[nodiscard]] Nanoseconds get_query_deadline(Bytes query) const;
 
-  void advance_time() {
-    const std::int64_t now_s = get_now_s();
-    if (get_earliest_deadline_s() <= now_s) expire_rows();
-    window_.advance_time(get_time());
-    if (may_remove_first_outcome()) remove_outcomes();
-  }
+  // No command adds timer work to the present second.
+  [[nodiscard]] bool may_have_timer_work() const { return now_ns_ >= idle_end_ns_; }
+  void run_timers();
   [[nodiscard]] std::int64_t get_lag_s() const { return window_.get_lag_s(); }
-  void set_lag_s(std::int64_t lag_s) { window_.set_lag_s(lag_s); }
+  void set_lag_s(std::int64_t lag_s) {
+    window_.set_lag_s(lag_s);
+    idle_end_ns_ = 0;
+  }
   [[nodiscard]] Nanoseconds get_next_deadline() const;
   void prefetch_commands(std::span<const Bytes> commands) const;
 
@@ -69,6 +70,7 @@ class CardLedger {
   void load_snapshot(SnapshotInput& input, HeldSum& held_sum);
   void clear_state() {
     window_ = {};
+    idle_end_ns_ = 0;
     table_.clear_rows();
     packed_.clear_rows();
   }
@@ -160,13 +162,9 @@ class CardLedger {
   void expire_row(RowAddress address);
   void expire_packed_row(PackedAddress address);
   void release_expired_hold(const HoldRow& hold);
-  void remove_outcomes();
 
   [[nodiscard]] std::int64_t get_now_s() const { return now_ns_ / kSecond; }
   [[nodiscard]] IdWindow::Time get_time() const { return {get_now_s(), settings_.id_retention_s}; }
-  [[nodiscard]] bool may_remove_first_outcome() const {
-    return table_.get_outcome_count() != 0 && window_.may_remove_outcome(table_.get_first_origin_time_s(), get_time());
-  }
   // Returns CardTable::kNoDeadlineS if there is no hold or batch.
   [[nodiscard]] std::int64_t get_earliest_deadline_s() const {
     const std::int64_t deadline_s = table_.get_earliest_deadline_s();
@@ -187,6 +185,7 @@ class CardLedger {
   CardTable table_;
   PackedTable packed_;
   IdWindow window_;
+  Nanoseconds idle_end_ns_ = 0;         // Before this log time, run_timers would do nothing.
   std::size_t ample_unused_count_ = 0;  // With this many unused records, every message has space.
   mutable CardPrefetcher prefetcher_;
 };

@@ -43,8 +43,10 @@ struct CardRow {
   [[nodiscard]] bool is_hold() const { return tag < kBatchTag; }
   [[nodiscard]] CardKey get_key() const {
     if (is_hold()) return make_hold_key(tag, id);
-    return tag >= kOutcomeTag ? make_outcome_key(time_s, {id.low & ~Fingerprint::kLowMask, id.high})
-                              : make_batch_key(id);
+    return tag >= kOutcomeTag ? get_outcome_key() : make_batch_key(id);
+  }
+  [[nodiscard]] CardKey get_outcome_key() const {
+    return make_outcome_key(time_s, {id.low & ~Fingerprint::kLowMask, id.high});
   }
 };
 static_assert(sizeof(CardRow) == 40);

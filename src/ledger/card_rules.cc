@@ -95,7 +95,7 @@ CardLedger::Decision CardLedger::apply_online_message(Message& message) {
 }
 
 // Applies a message whose id has the outcome at `address`.
-[[gnu::noinline]] CardLedger::Decision CardLedger::apply_repeat(Message& message, RowAddress address) {
+CardLedger::Decision CardLedger::apply_repeat(Message& message, RowAddress address) {
   auto outcome = table_.get_row<OutcomeRow>(address);
   if (outcome.get_fingerprint() != compute_fingerprint(message.request, outcome.get_index())) {
     return {.code = kIdConflict};

@@ -49,4 +49,14 @@ void CardTable::prefetch_earliest_groups(const AccountTable& accounts) {
   prefetch_end_ = {deadline_s, groups.back()};
 }
 
+// Prefetches the buckets of the next group of outcomes to remove, and the rows of the group after it. Each group is in
+// one page. Its misses overlap only within one short loop.
+void CardTable::prefetch_first_outcomes() const {
+  const auto get_rows = [&](std::size_t offset) {
+    return rows_.get_rows().subspan(outcomes_.get_address(offset), kRemovalGroupCount);
+  };
+  for (const CardRow& row : get_rows(kRemovalGroupCount - 1)) prefetch_bucket(row.get_outcome_key());
+  prefetch_lines(std::as_bytes(get_rows(2 * kRemovalGroupCount - 1)));
+}
+
 }  // namespace flatlog::ledger::card

@@ -90,7 +90,8 @@ class CardTable {
 
  private:
   static constexpr std::size_t kGroupRowCount = 16;
-  static_assert(kPageRowCount % kGroupRowCount == 0);
+  static constexpr std::size_t kRemovalGroupCount = 16;
+  static_assert(kPageRowCount % kGroupRowCount == 0 && kPageRowCount % kRemovalGroupCount == 0);
 
   [[nodiscard]] std::uint64_t compute_hash(const CardKey& key) const {
     return hasher_.compute_hash(key.id, key.qualifier);
@@ -111,8 +112,8 @@ class CardTable {
     index_.insert_entry(compute_hash(row.get_key()), address);
     prefetch_line(&rows_[std::min(address + kScanPrefetchDistance, rows_.get_capacity() - 1)]);
   }
-  void erase_index_entry(RowAddress address) {
-    const std::uint64_t hash = compute_hash(rows_[address].get_key());
+  void erase_index_entry(const CardKey& key, RowAddress address) {
+    const std::uint64_t hash = compute_hash(key);
     index_.erase_entry(hash, find_index_entry(hash, address));
   }
   void replace_timed_row(RowAddress address, const CardRow& row);
@@ -121,6 +122,7 @@ class CardTable {
   }
   void remove_deadline(std::size_t position, std::int64_t deadline_s);
   void prefetch_earliest_groups(const AccountTable& accounts);
+  void prefetch_first_outcomes() const;
 
   void index_loaded_rows(SnapshotInput& input, const PagedSequence& sequence);
 
@@ -146,7 +148,7 @@ inline void CardTable::remove_timed_row(RowAddress address) {
   const std::size_t last_position = get_timed_count() - 1;
   const RowAddress last_address = timed_.get_address(last_position);
   const CardRow last_row = get_row(last_address);
-  erase_index_entry(address);
+  erase_index_entry(rows_[address].get_key(), address);
   timed_.remove_last_row();
   remove_deadline(last_position, last_row.time_s);
   if (address != last_address) {
@@ -176,10 +178,10 @@ inline void CardTable::remove_deadline(std::size_t position, std::int64_t deadli
 }
 
 inline void CardTable::remove_first_outcome() {
-  erase_index_entry(outcomes_.get_address(0));
+  const RowAddress address = outcomes_.get_address(0);
+  erase_index_entry(rows_[address].get_outcome_key(), address);
   outcomes_.remove_first_row();
-  prefetch_bucket(rows_[outcomes_.get_address(kScanPrefetchDistance)].get_key());
-  prefetch_line(&rows_[outcomes_.get_address(2 * kScanPrefetchDistance)]);
+  if (address % kRemovalGroupCount == 0) prefetch_first_outcomes();
 }
 
 }  // namespace flatlog::ledger::card

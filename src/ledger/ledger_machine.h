@@ -64,6 +64,7 @@ class Ledger : public TableStateMachine {
   void close_hold(HoldSlot slot, IdState state, Amount debit);
   void expire_hold(HoldSlot slot);
   void expire_holds();
+  void run_timers();
 
   [[nodiscard]] Result make_account_result(ResultCode code, AccountId account_id) const;
   [[nodiscard]] std::size_t write_hold(HoldId id, ResultBuffer buffer) const;

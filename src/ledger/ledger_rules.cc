@@ -115,8 +115,13 @@ Nanoseconds Ledger::get_query_deadline(Bytes query) const {
 // An entry adds at most one timer of each kind, so any limit above 1 keeps up with every rate.
 void Ledger::advance_time(Nanoseconds timestamp_ns) {
   now_ns_ = timestamp_ns;
+  if (has_overdue_hold() || (version_ >= 3 ? cards_.may_have_timer_work() : version_ == 1)) run_timers();
+}
+
+// Not inlined, so that an entry without timer work saves no registers.
+[[gnu::noinline]] void Ledger::run_timers() {
   if (has_overdue_hold()) expire_holds();
-  if (version_ >= 3) cards_.advance_time();
+  if (version_ >= 3 && cards_.may_have_timer_work()) cards_.run_timers();
   if (version_ == 1) {
     holds_.forget_holds(get_now_ms() - std::min(get_now_ms(), settings_.closed_hold_retention_ms), kMaxTimersPerEntry);
   }
@@ -256,8 +261,7 @@ void Ledger::close_hold(HoldSlot slot, IdState state, Amount debit) {
   const OpenHold& hold = holds_.get_open_holds()[slot];
   const Account& account = accounts_.get_account(hold.account_slot);
   CHECK_LE(debit, hold.amount);
-  accounts_.replace_held(hold.account_slot, hold.amount, 0);
-  accounts_.post_external(hold.account_slot, -static_cast<Balance>(debit));
+  accounts_.settle_hold(hold.account_slot, hold.amount, debit);
   holds_.close_hold(slot, make_record(hold.id, account.id, hold.amount, {state, debit}));
 }
 
@@ -268,8 +272,7 @@ void Ledger::close_hold(HoldSlot slot, IdState state, Amount debit) {
   if (expiry_observer_) expiry_observer_(make_expiry(hold, account));
 }
 
-// Not inlined, so that an entry without timer work saves no registers.
-[[gnu::noinline]] void Ledger::expire_holds() {
+void Ledger::expire_holds() {
   for (std::size_t count = 0; count < kMaxTimersPerEntry && has_overdue_hold(); ++count) {
     expiry_prefetcher_.prefetch_holds(accounts_, holds_);
     expire_hold(static_cast<HoldSlot>(holds_.get_deadlines().find_earliest_slot()));

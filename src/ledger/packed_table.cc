@@ -45,8 +45,7 @@ void PackedTable::prefetch_earliest_groups(const AccountTable& accounts) {
   std::array<std::uint32_t, kPrefetchGroupCount> groups{};
   const std::size_t group_count = deadlines_.find_slots_until(deadline_s, groups);
   for (const std::size_t group : std::span(groups).first(group_count)) {
-    const Bytes bytes = std::as_bytes(get_group(group));
-    for (std::size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes) prefetch_line(&bytes[offset]);
+    prefetch_lines(std::as_bytes(get_group(group)));
   }
   for (const std::size_t group : std::span(groups).first(group_count)) {
     for (const PackedRow& row : get_group(group)) {

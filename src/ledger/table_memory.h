@@ -24,4 +24,9 @@ inline void prefetch_line(const void* address) {
   asm volatile("");
 }
 
+// Precondition: `bytes` starts at a cache line.
+inline void prefetch_lines(std::span<const std::byte> bytes) {
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes) prefetch_line(&bytes[offset]);
+}
+
 }  // namespace flatlog::ledger
