@@ -118,20 +118,38 @@ class BucketArray {
   }
 
   // For prefetching, and free of branches. Returns the first value in the home bucket that may belong to
-  // `hash`, or `fallback`. Prefetches the next bucket if a lookup may reach it.
-  [[nodiscard]] Value predict_value(std::uint64_t hash, Value fallback = 0) const {
+  // `hash`, or 0. Prefetches the next bucket if a lookup may reach it.
+  [[nodiscard]] Value predict_value(std::uint64_t hash) const {
     const BucketType& bucket = buckets_[get_home_index(hash)];
     prefetch_line(&bucket + std::min<std::uint32_t>(bucket.overflow_counts[get_lane(hash)], 1));
     const unsigned mask = bucket.match_tag(get_tag(hash));
     constexpr unsigned kLastSlotBit = 1U << (BucketType::kSlotCount - 1);
     const Value value = bucket.values[get_first_slot(mask | kLastSlotBit)];
-    return static_cast<Value>(fallback ^ (fallback ^ value) * static_cast<std::uint32_t>(mask != 0));
+    return value * static_cast<Value>(mask != 0);
   }
 
-  // Prefetches the next bucket if the home bucket is full.
-  void prefetch_insertion(std::uint64_t hash) const {
+  // For prefetching a key that is probably absent, and then inserted. Calls `visit` with each value in the home bucket
+  // that may belong to `hash`. Prefetches the next bucket if the lookup or the insertion reaches it.
+  template <typename Visitor>
+  void prefetch_insertion(std::uint64_t hash, Visitor visit) const {
     const BucketType& bucket = buckets_[get_home_index(hash)];
-    prefetch_line(&bucket + static_cast<std::size_t>(bucket.match_tag(BucketType::kEmptyTag) == 0));
+    const bool is_full = bucket.match_tag(BucketType::kEmptyTag) == 0;
+    prefetch_line(&bucket +
+                  (static_cast<unsigned>(is_full) | std::min<unsigned>(bucket.overflow_counts[get_lane(hash)], 1)));
+    for (unsigned mask = bucket.match_tag(get_tag(hash)); mask != 0; mask &= mask - 1) {
+      visit(bucket.values[get_first_slot(mask)]);
+    }
+  }
+
+  // For prefetching a key that is probably present. Calls `visit` likewise for the bucket that is `distance` after the
+  // home bucket. Prefetches the next bucket if there is no such value.
+  template <typename Visitor>
+  void prefetch_matches(std::uint64_t hash, std::size_t distance, Visitor visit) const {
+    const std::size_t index = distance == 0 ? get_home_index(hash) : get_next_index(get_home_index(hash));
+    const BucketType& bucket = buckets_[index];
+    unsigned mask = bucket.match_tag(get_tag(hash));
+    if (mask == 0) prefetch_line(&buckets_[get_next_index(index)]);
+    for (; mask != 0; mask &= mask - 1) visit(bucket.values[get_first_slot(mask)]);
   }
 
  protected:

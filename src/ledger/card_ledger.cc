@@ -107,10 +107,6 @@ Nanoseconds CardLedger::get_next_deadline() const {
   return deadline_s == CardTable::kNoDeadlineS ? kNoDeadline : deadline_s * kSecond;
 }
 
-[[gnu::flatten]] void CardLedger::prefetch_commands(std::span<const Bytes> commands) const {
-  prefetcher_.prefetch_requests(commands, accounts_, table_, packed_, version_2_holds_);
-}
-
 [[gnu::flatten]] void CardLedger::run_timers() {
   const IdWindow::Time time = get_time();
   if (get_earliest_deadline_s() <= time.now_s) expire_rows();

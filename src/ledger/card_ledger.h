@@ -59,7 +59,9 @@ class CardLedger {
     idle_end_ns_ = 0;
   }
   [[nodiscard]] Nanoseconds get_next_deadline() const;
-  void prefetch_commands(std::span<const Bytes> commands) const;
+  void prefetch_commands(std::span<const Bytes> commands) const {
+    prefetch_requests(commands, {accounts_, table_, packed_, version_2_holds_});
+  }
 
   [[nodiscard]] CardTable::SavedLayout read_layout(SnapshotView& view) const {
     packed_.release_unused_rows(view);
@@ -187,7 +189,6 @@ class CardLedger {
   IdWindow window_;
   Nanoseconds idle_end_ns_ = 0;         // Before this log time, run_timers would do nothing.
   std::size_t ample_unused_count_ = 0;  // With this many unused records, every message has space.
-  mutable CardPrefetcher prefetcher_;
 };
 
 // Returns `time_ns` rounded up to seconds, plus `duration_s`, and at most 2^32 - 1.

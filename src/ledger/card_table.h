@@ -65,15 +65,14 @@ class CardTable {
   }
   void remove_first_outcome();
 
-  // The dependent cache misses of a lookup and a change, in order. Each takes the result of the one before.
+  // The first cache miss of a lookup. Returns the hash for one of the next two.
   std::uint64_t prefetch_bucket(const CardKey& key) const { return index_.prefetch_bucket(compute_hash(key)); }
-  RowAddress prefetch_row(std::uint64_t hash) const {
-    index_.prefetch_insertion(hash);
+  void prefetch_insertion(std::uint64_t hash) const {
+    index_.prefetch_insertion(hash, [&](RowAddress address) { rows_.prefetch_row(address); });
+  }
+  void prefetch_present_row(std::uint64_t hash) const {
     const RowAddress address = index_.predict_value(hash);
     rows_.prefetch_row(address);
-    return address;
-  }
-  void prefetch_deadline(RowAddress address) const {
     deadlines_.prefetch_slot(std::min(pool_.get_position(address), get_timed_count()) / kGroupRowCount);
   }
 

@@ -82,20 +82,36 @@ class PackedTable {
   // Precondition: the table is not empty.
   [[nodiscard]] PackedAddress find_earliest_row(const AccountTable& accounts);
 
-  // The two dependent cache misses of a lookup and a change, in order. The first returns the hash for the second.
-  // Precondition: is_enabled().
-  std::uint64_t prefetch_bucket(const PackedKey& key) const {
+  // The first cache miss of a lookup. Returns the argument of one of the next two. Precondition: is_enabled().
+  struct Probe {
+    std::size_t partition;
+    std::uint64_t hash;
+  };
+  Probe prefetch_bucket(const PackedKey& key) const {
     prefetch_line(&first_free_[key.partition]);
-    return get_index(key.partition).prefetch_bucket(compute_hash(key));
+    return {key.partition, get_index(key.partition).prefetch_bucket(compute_hash(key))};
   }
-  void prefetch_row(std::size_t partition, std::uint64_t hash) const {
-    const Index index = get_index(partition);
-    index.prefetch_insertion(hash);
-    const auto free_position =
-        static_cast<RowPosition>(std::min<std::size_t>(first_free_[partition], position_limit_ - 1));
-    const PackedAddress address = make_address(partition, index.predict_value(hash, free_position));
-    rows_.prefetch_row(address);
-    deadlines_.prefetch_slot(address / kGroupRowCount);
+  void prefetch_insertion(const Probe& probe) const {
+    prefetch_row(
+        make_address(probe.partition, std::min<std::size_t>(first_free_[probe.partition], position_limit_ - 1)));
+    get_index(probe.partition).prefetch_insertion(probe.hash, [&](RowPosition position) {
+      rows_.prefetch_row(make_address(probe.partition, position));
+    });
+  }
+  // Returns the probable address, if the bucket at `distance` 0 or 1 has one, or else kNoPackedRow.
+  PackedAddress prefetch_present_row(const Probe& probe, std::size_t distance) const {
+    PackedAddress address = kNoPackedRow;
+    get_index(probe.partition).prefetch_matches(probe.hash, distance, [&](RowPosition position) {
+      prefetch_row(address = make_address(probe.partition, position));
+    });
+    return address;
+  }
+  // The removal of a group's earliest row reads all of its rows.
+  void prefetch_removal(PackedAddress address) const {
+    const std::size_t group = address / kGroupRowCount;
+    if (get_deadline_s(address) != deadlines_.get_deadline(group)) return;
+    prefetch_lines(std::as_bytes(get_group(group)));
+    deadlines_.prefetch_slot(group);
   }
 
   // Defined in packed_table_snapshot.cc. A save calls release_unused_rows first.
@@ -139,6 +155,10 @@ class PackedTable {
   }
   [[nodiscard]] std::span<const PackedRow> get_group(std::size_t group) const {
     return rows_.get_rows().subspan(group * kGroupRowCount, kGroupRowCount);
+  }
+  void prefetch_row(PackedAddress address) const {
+    rows_.prefetch_row(address);
+    deadlines_.prefetch_leaf(address / kGroupRowCount);
   }
   [[nodiscard]] std::uint32_t find_group_deadline(std::size_t group) const;
   void update_group_deadline(PackedAddress address, std::int64_t old_deadline_s, std::int64_t new_deadline_s);
