@@ -136,8 +136,6 @@ class CardLedger {
     HoldRow hold{};
   };
 
-  template <Operation kOperation>
-  std::size_t apply_request(Index index, Bytes command, ResultBuffer buffer);
   void apply_set_account(const Request& request, ResultBuffer buffer);
   void apply_message(const Request& request, Index index, ResultBuffer buffer);
   Decision apply_online_message(Message& message);

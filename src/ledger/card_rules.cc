@@ -20,29 +20,17 @@ Amount add_saturated(Amount left, Amount right) { return left + std::min(right, 
 
 }  // namespace
 
-// One copy for each operation, which a single branch selects. Flattened, because passing the structs through memory
-// stalls store forwarding.
-template <Operation kOperation>
-[[gnu::flatten, gnu::noinline]] std::size_t CardLedger::apply_request(Index index, Bytes command, ResultBuffer buffer) {
-  EncodedRequest encoded = load_request(command);
-  encoded.operation = kOperation;
-  if (find_encoding_error(encoded) != nullptr) return 0;
-  if constexpr (is_message(kOperation)) {
+// Flattened, because passing the structs through memory stalls store forwarding.
+[[gnu::flatten]] std::size_t CardLedger::apply_command(Index index, Bytes command, ResultBuffer buffer) {
+  if (!has_request_size(command)) return 0;
+  const EncodedRequest encoded = load_request(command);
+  if (!is_command(encoded.operation) || find_encoding_error(encoded) != nullptr) return 0;
+  if (is_message(encoded.operation)) [[likely]] {
     apply_message(expand_request(encoded), index, buffer);
   } else {
     apply_set_account(expand_request(encoded), buffer);
   }
   return sizeof(Result);
-}
-
-std::size_t CardLedger::apply_command(Index index, Bytes command, ResultBuffer buffer) {
-  if (!has_request_size(command)) return 0;
-  using enum Operation;
-  const auto operation = static_cast<Operation>(command[0]);
-  if (operation == kHold) return apply_request<kHold>(index, command, buffer);
-  if (operation == kPost) return apply_request<kPost>(index, command, buffer);
-  if (operation == kAdjust) return apply_request<kAdjust>(index, command, buffer);
-  return operation == kSetAccount ? apply_request<kSetAccount>(index, command, buffer) : 0;
 }
 
 void CardLedger::apply_set_account(const Request& request, ResultBuffer buffer) {

@@ -52,7 +52,6 @@ class Ledger : public TableStateMachine {
   [[nodiscard]] HoldRecord get_open_hold(HoldSlot slot) const;
 
  private:
-  std::size_t apply_version_2_command(Bytes command, ResultBuffer result);
   Result apply_request(const Request& request);
   Result apply_deposit(const Request& request);
   Result credit_account(const Request& request);

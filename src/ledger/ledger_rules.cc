@@ -82,19 +82,13 @@ ResultCode get_closed_code(const Request& request, const IdRecord& record) {
 
 }  // namespace
 
-std::size_t Ledger::apply_command(const CommandContext& context, Bytes command, ResultBuffer result) {
+// Flattened, because passing the small structs through memory stalls store forwarding.
+[[gnu::flatten]] std::size_t Ledger::apply_command(const CommandContext& context, Bytes command, ResultBuffer result) {
   now_ns_ = context.timestamp_ns;
-  if (command.empty() || static_cast<Operation>(command[0]) <= Operation::kGetHold)
-    return apply_version_2_command(command, result);
+  const std::optional<Request> request = decode_request(command);
+  if (request && (version_ >= 2 || request->flags == 0)) return write_result(apply_request(*request), result);
   const std::size_t size_bytes = version_ >= 3 ? cards_.apply_command(context.index, command, result) : 0;
   return size_bytes != 0 ? size_bytes : write_result(make_decline(kMalformedRequest), result);
-}
-
-// Flattened, because passing the small structs through memory stalls store forwarding.
-[[gnu::flatten, gnu::noinline]] std::size_t Ledger::apply_version_2_command(Bytes command, ResultBuffer result) {
-  const std::optional<Request> request = decode_request(command);
-  const bool is_valid = request && (version_ >= 2 || request->flags == 0);
-  return write_result(is_valid ? apply_request(*request) : make_decline(kMalformedRequest), result);
 }
 
 std::size_t Ledger::execute_query(Bytes query, ResultBuffer result) const {
