@@ -85,11 +85,11 @@ constexpr Request expand_request(const EncodedRequest& encoded) {
   const bool is_post = encoded.operation == Operation::kPost;
   return {.operation = encoded.operation,
           .flags = encoded.flags,
-          .id = encoded.id,
+          .id = {encoded.id.low, encoded.id.high},
           .origin_time_s = encoded.origin_time_or_version,
           .account_id = encoded.account_id,
           .counterparty_id = is_post ? encoded.argument : 0,
-          .hold_id = encoded.hold_id,
+          .hold_id = {encoded.hold_id.low, encoded.hold_id.high},
           .amount = encoded.amount_or_credit_limit,
           .currency = encoded.currency,
           .timeout_s = is_post ? 0 : static_cast<std::uint32_t>(encoded.argument)};

@@ -274,7 +274,7 @@ void Ledger::close_hold(HoldSlot slot, IdState state, Amount debit) {
 
 void Ledger::expire_holds() {
   for (std::size_t count = 0; count < kMaxTimersPerEntry && has_overdue_hold(); ++count) {
-    expiry_prefetcher_.prefetch_holds(accounts_, holds_);
+    expiry_prefetcher_.prefetch_holds(accounts_, holds_, now_ns_);
     expire_hold(static_cast<HoldSlot>(holds_.get_deadlines().find_earliest_slot()));
   }
 }

@@ -7,7 +7,7 @@ namespace {
 
 // Of 20 slots. That is 3.6 bytes per row; the row has 20, and the tree 0.3.
 constexpr std::size_t kEntriesPerBucket = 18;
-constexpr std::size_t kPrefetchGroupCount = 8;
+constexpr std::size_t kPrefetchGroupCount = 32;
 
 }  // namespace
 
@@ -30,8 +30,10 @@ void PackedTable::set_capacity(std::size_t capacity) {
 
 PackedAddress PackedTable::find_earliest_row(const AccountTable& accounts) {
   const std::int64_t deadline_s = get_earliest_deadline_s();
+  if (deadline_s != prefetch_end_.first || deadlines_.get_deadline(prefetch_end_.second) != deadline_s) {
+    prefetch_earliest_groups(accounts);
+  }
   const std::size_t group = deadlines_.find_earliest_slot();
-  if (deadline_s != prefetch_end_.first || group > prefetch_end_.second) prefetch_earliest_groups(accounts);
   const std::span<const PackedRow> rows = get_group(group);
   const auto earliest = std::ranges::find_if(
       rows, [&](const PackedRow& row) { return row.get_deadline_s(base_s_) == deadline_s && !row.is_free(); });

@@ -111,7 +111,6 @@ class PackedTable {
     const std::size_t group = address / kGroupRowCount;
     if (get_deadline_s(address) != deadlines_.get_deadline(group)) return;
     prefetch_lines(std::as_bytes(get_group(group)));
-    deadlines_.prefetch_slot(group);
   }
 
   // Defined in packed_table_snapshot.cc. A save calls release_unused_rows first.
@@ -158,7 +157,7 @@ class PackedTable {
   }
   void prefetch_row(PackedAddress address) const {
     rows_.prefetch_row(address);
-    deadlines_.prefetch_leaf(address / kGroupRowCount);
+    deadlines_.prefetch_slot(address / kGroupRowCount);
   }
   [[nodiscard]] std::uint32_t find_group_deadline(std::size_t group) const;
   void update_group_deadline(PackedAddress address, std::int64_t old_deadline_s, std::int64_t new_deadline_s);
