@@ -87,8 +87,9 @@ CardLedger::Decision CardLedger::apply_online_message(Message& message) {
   const Effect effect = is_reversal ? Effect{.code = kReversed} : evaluate_message(message);
   if (!has_space(message, effect, 1)) return {.code = kIdsFull};
   apply_effect(message, effect);
-  table_.add_outcome(OutcomeRow::create_row(key, compute_fingerprint(request, message.index), effect.code,
-                                            effect.applied_amount, message.index));
+  table_.add_outcome(OutcomeRow::create_row(key,
+                                            compute_fingerprint(request, message.index & OutcomeRow::kMaxOriginalIndex),
+                                            effect.code, effect.applied_amount, message.index));
   return {.code = is_reversal ? kOk : effect.code,
           .applied_amount = effect.applied_amount,
           .original_index = message.index};

@@ -74,6 +74,15 @@ TEST_F(MessageIdTest, ReversalWithOtherPartiesIsAConflict) {
   EXPECT_EQ(ledger.get_account(3).posted, 0);
 }
 
+// Each restore skips up to 2^44 indexes.
+TEST_F(MessageIdTest, RepeatIsRecognizedAtAnIndexThatAnOutcomeTruncates) {
+  const EncodedRequest encoded = encode_request(post);
+  std::array<std::byte, kMaxResultBytes> result{};
+  ledger.get_machine().apply_command({.index = OutcomeRow::kMaxOriginalIndex + 9, .timestamp_ns = kStartTimeNs},
+                                     get_bytes(encoded), result);
+  EXPECT_TRUE(ledger.execute_request(post).has_flag(kIsRepeat));
+}
+
 TEST_F(MessageIdTest, IdsThatDifferInOneOrTwoBitsAreDistinct) {
   std::set<__uint128_t> ids;
   for (unsigned bit = 0; bit < 128; ++bit) {
