@@ -78,7 +78,7 @@ void print_sizes(const Config& config, const ExpectedLoad& load) {
   const std::uint64_t state_bytes = measure_state_bytes(config);
   const BeforeImageLimits images = BeforeImageLimits::compute_limits(state_bytes);
   const std::uint64_t memory_bytes =
-      state_bytes + images.queue_bytes + images.heap_bytes + (config.ring_size_bytes * 5 / 4) + kBufferBytes;
+      state_bytes + (2 * images.queue_bytes) + images.heap_bytes + (config.ring_size_bytes * 5 / 4) + kBufferBytes;
   const std::uint64_t log_bytes = config.segment_count * config.segment_size_bytes;
   const std::uint64_t snapshot_bytes = state_bytes * 3 / 4;
   const std::uint64_t rate = load.peak_rate > 0 ? load.peak_rate : kExampleRate;

@@ -129,7 +129,9 @@ struct Replica::Parts final : StatusSource {
 
   std::unique_ptr<ServingSource> create_serving_source(const ReplicaEnvironment& environment) {
     if (!serving_state.has_tables() || environment.forces_second_instance) return nullptr;
-    return std::make_unique<ServingSource>(view, serving_state, environment.arena, environment.before_image_limits,
+    BeforeImageLimits limits = environment.before_image_limits;
+    limits.reserves_heap = environment.is_spinning;
+    return std::make_unique<ServingSource>(view, serving_state, environment.arena, limits,
                                            environment.snapshot_oracle);
   }
 

@@ -25,7 +25,9 @@ BeforeImageLimits select_limits(std::span<TableSet* const> table_sets, const Bef
   if (limits.queue_bytes != 0) return limits;
   std::size_t table_bytes = 0;
   for (const TableSet* set : table_sets) table_bytes += compute_table_bytes(*set);
-  return BeforeImageLimits::compute_limits(table_bytes);
+  BeforeImageLimits computed = BeforeImageLimits::compute_limits(table_bytes);
+  computed.reserves_heap = limits.reserves_heap;
+  return computed;
 }
 
 // ThreadSanitizer does not support fences, and ignores the reads that they order.
@@ -44,7 +46,7 @@ BeforeImageLimits BeforeImageLimits::compute_limits(std::size_t table_bytes) {
 }
 
 BeforeImageLog::BeforeImageLog(std::span<TableSet* const> table_sets, Arena& arena, const BeforeImageLimits& limits)
-    : limits_(select_limits(table_sets, limits)), pool_(limits_.heap_bytes) {
+    : limits_(select_limits(table_sets, limits)), pool_(limits_.heap_bytes, limits_.get_reserved_bytes(), arena) {
   std::size_t value_bytes = 0;
   for (const TableSet* set : table_sets) {
     for (const Bytes value : set->get_values()) value_bytes += values_.emplace_back(value).size();

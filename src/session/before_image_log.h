@@ -20,6 +20,13 @@ namespace flatlog {
 struct BeforeImageLimits {
   std::size_t queue_bytes = 0;  // Of the arena, for the largest TableSet.
   std::size_t heap_bytes = 0;   // Allocated on demand.
+  // Takes a part of heap_bytes from the arena instead. In a virtual machine, page faults can be slower than the images
+  // of a high rate arrive.
+  bool reserves_heap = false;
+
+  [[nodiscard]] std::size_t get_reserved_bytes() const {
+    return reserves_heap ? std::min(heap_bytes / 4, 128 * kMebibyte) : 0;
+  }
 
   // Returns the limits for tables of `table_bytes` in all.
   static BeforeImageLimits compute_limits(std::size_t table_bytes);

@@ -8,7 +8,6 @@
 namespace flatlog {
 namespace {
 
-constexpr std::size_t kChunkBytes = sizeof(ImageChunkPool::Chunk::bytes);
 constexpr std::size_t kMinSlabChunkCount = 16;
 constexpr std::size_t kMaxSlabChunkCount = 2048;
 
@@ -17,21 +16,21 @@ constexpr std::size_t kMaxSlabChunkCount = 2048;
 ImageChunkPool::Chunk* ImageChunkPool::allocate_chunk() {
   if (used_count_ == max_count_) return nullptr;
   if (free_list_ == nullptr) {
-    for (Chunk& chunk : slabs_.emplace_back(std::clamp(used_count_, kMinSlabChunkCount, kMaxSlabChunkCount))) {
-      chunk.next = std::exchange(free_list_, &chunk);
-    }
+    if (unused_chunks_.empty())
+      unused_chunks_ = slabs_.emplace_back(std::clamp(used_count_, kMinSlabChunkCount, kMaxSlabChunkCount));
+    free_list_ = unused_chunks_.data();
+    unused_chunks_ = unused_chunks_.subspan(1);
   }
   ++used_count_;
   Chunk* chunk = free_list_;
   free_list_ = std::exchange(chunk->next, nullptr);
+  prefetch_for_write(free_list_ != nullptr ? free_list_ : unused_chunks_.data());
   return chunk;
 }
 
-void ImageChunkPool::free_chunks(Chunk* chunk) {
-  for (; chunk != nullptr; --used_count_) {
-    Chunk* next = std::exchange(chunk->next, free_list_);
-    free_list_ = std::exchange(chunk, next);
-  }
+void ImageChunkPool::free_chunks(Chunk* first, Chunk* last, std::size_t chunk_count) {
+  last->next = std::exchange(free_list_, first);
+  used_count_ -= chunk_count;
 }
 
 ImageStore::ImageStore(const TableStorage& table, ImageChunkPool& pool)
@@ -46,7 +45,15 @@ bool ImageStore::add_image(std::size_t index, Bytes image) {
   if ((word & bit) != 0) return true;
   Block& block = blocks_[index / kTableBlockRowCount];
   const auto offset = static_cast<RowOffset>(index % kTableBlockRowCount);
-  if (!append_bytes(block, view_bytes(offset)) || !append_bytes(block, image)) return false;
+  const std::size_t used_bytes = block.size_bytes % kChunkBytes;
+  if (used_bytes != 0 && used_bytes + sizeof(offset) + image.size() <= kChunkBytes) {
+    const MutableBytes output = std::span(block.last->bytes).subspan(used_bytes);
+    store_struct(output, offset);
+    copy_bytes(output.subspan(sizeof(offset)), image);
+    block.size_bytes += sizeof(offset) + image.size();
+  } else if (!append_bytes(block, view_bytes(offset)) || !append_bytes(block, image)) {
+    return false;
+  }
   word |= bit;
   return true;
 }
@@ -89,7 +96,8 @@ void ImageStore::clear_blocks(std::size_t begin_block, std::size_t end_block) {
   constexpr std::size_t kWordsPerBlock = kTableBlockRowCount / kBitsPerWord;
   for (std::size_t block = begin_block; block < end_block; ++block) {
     if (blocks_[block].first == nullptr) continue;
-    pool_.free_chunks(std::exchange(blocks_[block], {}).first);
+    const auto [first, last, size_bytes] = std::exchange(blocks_[block], {});
+    pool_.free_chunks(first, last, round_up(size_bytes, kChunkBytes) / kChunkBytes);
     std::ranges::fill(std::span(stored_bitmap_).subspan(block * kWordsPerBlock, kWordsPerBlock), 0);
   }
 }

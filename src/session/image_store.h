@@ -1,15 +1,17 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <vector>
 
+#include "base/arena.h"
 #include "base/prefetch.h"
 #include "flatlog/table.h"
 
 namespace flatlog {
 
-// Heap memory for before-images, up to a limit. It is reused but never freed, because an unmapping interrupts every
+// Memory for before-images, up to a limit. It is reused but never freed, because an unmapping interrupts every
 // thread of the process.
 class ImageChunkPool {
  public:
@@ -18,18 +20,22 @@ class ImageChunkPool {
     std::array<std::byte, 504> bytes;
   };
 
-  explicit ImageChunkPool(std::size_t max_bytes) : max_count_(max_bytes / sizeof(Chunk)) {}
+  // The first `reserved_bytes` come from `arena`, and the rest from the heap.
+  ImageChunkPool(std::size_t max_bytes, std::size_t reserved_bytes, Arena& arena)
+      : max_count_(max_bytes / sizeof(Chunk)),
+        unused_chunks_(arena.allocate_array<Chunk>(reserved_bytes / sizeof(Chunk))) {}
 
   [[nodiscard]] std::size_t get_used_bytes() const { return used_count_ * sizeof(Chunk); }
   // Returns null at the limit.
   Chunk* allocate_chunk();
-  // Frees `chunk` and those that follow it.
-  void free_chunks(Chunk* chunk);
+  // Frees a list of `chunk_count` chunks.
+  void free_chunks(Chunk* first, Chunk* last, std::size_t chunk_count);
 
  private:
   std::size_t max_count_;
   std::size_t used_count_ = 0;
   Chunk* free_list_ = nullptr;
+  std::span<Chunk> unused_chunks_;  // Those that were never allocated.
   std::vector<std::vector<Chunk>> slabs_;
 };
 
@@ -40,7 +46,11 @@ class ImageStore {
 
   void prefetch_row(std::size_t index) const {
     prefetch_for_write(&stored_bitmap_[index / kBitsPerWord]);
-    prefetch_for_write(&blocks_[index / kTableBlockRowCount]);
+    const Block& block = blocks_[index / kTableBlockRowCount];
+    if (block.last == nullptr) return;
+    const std::size_t offset = block.size_bytes % kChunkBytes;
+    prefetch_for_write(&block.last->bytes[offset]);
+    prefetch_for_write(&block.last->bytes[std::min(offset + row_size_bytes_, kChunkBytes - 1)]);
   }
   // Ignores a row that has an image. Returns false if the pool is exhausted, which leaves the block unreadable.
   [[nodiscard]] bool add_image(std::size_t index, Bytes image);
@@ -52,6 +62,7 @@ class ImageStore {
   using Chunk = ImageChunkPool::Chunk;
   using RowOffset = std::uint16_t;  // Within a block.
   static constexpr std::size_t kBitsPerWord = 64;
+  static constexpr std::size_t kChunkBytes = sizeof(Chunk::bytes);
 
   // A sequence of pairs of a RowOffset and an image.
   struct Block {

@@ -468,6 +468,7 @@ void Sequencer::publish_log() {
 void Sequencer::run_timers(Nanoseconds now_ns) {
   next_timer_ns_ = now_ns + config_.heartbeat_interval_ns;
   is_rate_high_ = rate_detector_.record_progress(now_ns, log_.get_last_index());
+  if (parts_.snapshot_source != nullptr) parts_.snapshot_source->set_rate_high(is_rate_high_);
   const bool is_loaded = is_rate_high_ && !raft_.is_leader() && !raft_.is_fetch_needed();
   if (is_loaded != is_loaded_follower()) is_loaded_follower_.store(is_loaded, std::memory_order_relaxed);
   admission_.run_timers();

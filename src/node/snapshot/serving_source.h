@@ -44,6 +44,8 @@ class ServingSource final : public SnapshotSource, public Task {
       open_view(ViewPurpose::kSnapshot);
     }
   }
+  // At a high rate, the before-images of a pause cost more than the save itself.
+  void set_rate_high(bool is_high) { is_rate_high_.store(is_high, std::memory_order_relaxed); }
   // Call before an install, and record_load after each load.
   void abort_views() { images_.abort_views(); }
   void record_load();
@@ -55,12 +57,14 @@ class ServingSource final : public SnapshotSource, public Task {
   void load_snapshot(SnapshotReader& reader) override;
   SavedState open_state(Index requested_index, bool needs_size) override;
   void discard_pending_state() override { images_.take_view(ViewPurpose::kSnapshot); }
-  [[nodiscard]] bool is_urgent() const override { return images_.is_filling(); }
+  [[nodiscard]] bool is_urgent() const override { return is_rate_high_ || images_.is_filling(); }
   void record_content(const SnapshotInfo& info) override;
   void wait_for_readers() override;
   // Of the last checkpoint that gets no state checksum, because it was replayed at the start or its view was aborted.
   [[nodiscard]] Index get_skipped_checkpoint_index() const { return skipped_checkpoint_index_; }
-  [[nodiscard]] std::size_t get_max_heap_bytes() const { return images_.get_limits().heap_bytes; }
+  [[nodiscard]] std::size_t get_max_heap_bytes() const {
+    return images_.get_limits().heap_bytes - images_.get_limits().get_reserved_bytes();
+  }
 
  private:
   void record_rare_entry(const Entry& entry);
@@ -79,6 +83,7 @@ class ServingSource final : public SnapshotSource, public Task {
   BeforeImageLog images_;
   alignas(kCacheLineBytes) Seqlock<SourceProgress> published_progress_;
   alignas(kCacheLineBytes) std::atomic<bool> is_view_requested_ = false;
+  std::atomic<bool> is_rate_high_ = false;
   std::atomic<Index> skipped_checkpoint_index_ = 0;
   StateChecksum computed_checksum_;  // Until it is published.
 };
