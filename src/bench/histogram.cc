@@ -5,6 +5,8 @@
 
 namespace flatlog::bench {
 
+void Histogram::add_buckets(std::size_t total_count) { counts_.resize(total_count); }
+
 void Histogram::merge_histogram(const Histogram& other) {
   counts_.resize(std::max(counts_.size(), other.counts_.size()));
   for (std::size_t index = 0; index < other.counts_.size(); ++index) counts_[index] += other.counts_[index];

@@ -18,7 +18,8 @@ class Histogram {
   // Negative durations count as 0.
   void record_duration(Nanoseconds duration_ns) {
     const std::size_t bucket_index = get_bucket_index(duration_ns);
-    if (bucket_index >= counts_.size()) counts_.resize(bucket_index + 1);
+    if (bucket_index >= counts_.size()) [[unlikely]]
+      add_buckets(bucket_index + 1);
     ++counts_[bucket_index];
     ++count_;
     max_ns_ = std::max(max_ns_, duration_ns);
@@ -45,6 +46,7 @@ class Histogram {
   static constexpr std::size_t kPrecisionBits = 7;
 
   static Nanoseconds get_bucket_limit_ns(std::size_t bucket_index);
+  void add_buckets(std::size_t total_count);
 
   std::vector<std::uint64_t> counts_;
   std::uint64_t count_ = 0;

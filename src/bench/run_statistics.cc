@@ -127,7 +127,10 @@ RunStatistics::RunStatistics(const Workload& workload, Nanoseconds start_ns)
   }
 }
 
-void RunStatistics::record_sample(const Sample& sample, const ClusterEvents& events) {
+// A sample's four durations go into about 20 histograms. Flattened, and with a copy that no count aliases, it computes
+// each bucket index once.
+[[gnu::flatten]] void RunStatistics::record_sample(const Sample& input, const ClusterEvents& events) {
+  const Sample sample = input;
   const Nanoseconds offset_ns = sample.due_time_ns - run_.start_ns;
   if (offset_ns < 0) return;
   const auto phase = std::ranges::upper_bound(phase_intervals_, sample.due_time_ns, {}, &Interval::end_ns);
@@ -138,10 +141,10 @@ void RunStatistics::record_sample(const Sample& sample, const ClusterEvents& eve
   seconds_[offset_ns / kSecond].record_sample(sample);
   TimelineWindow& window = timeline_[offset_ns / kTimelineWindowNs];
   window.client.record_duration(sample.get_latency_ns());
-  replies_.record_sample(sample);
+  replies_.record_sample(input);
   record_event_sample(sample, events);
   if (sample.status == Status::kOk) {
-    stages_.record_sample(sample);
+    stages_.record_sample(input);
     last_ok_time_ns_ = std::max(last_ok_time_ns_, sample.finish_time_ns);
   } else {
     ++window.miss_count;
