@@ -103,17 +103,31 @@ struct Replica::Parts final : StatusSource {
     agents.client_agents = clients.get_client_agents();
     agents.datagram_workers = clients.get_datagram_workers();
     create_peer_agents(environment);
-    if (environment.has_executor) {
-      executor = std::make_unique<Executor>(serving_state, ring, environment.published.commit_index, environment.arena);
+    if (environment.executor_use != ExecutorUse::kNever) {
+      executor = std::make_unique<Executor>(serving_state, ring, environment.arena);
       agents.executor = executor.get();
     }
-    sequencer = std::make_unique<Sequencer>(
-        SequencerParts{view, environment.published, ring, serving_state, clients.get_queues(), peer_router,
-                       fetch_channel, snapshotter, serving_source.get(), executor.get(), result_counter,
-                       environment.process, status, details, environment.devices.marker,
-                       compute_build_id(config, type, environment.executable_id), environment.is_embedded,
-                       environment.is_alone_on_host, environment.is_spinning},
-        random(), environment.arena);
+    sequencer = std::make_unique<Sequencer>(SequencerParts{view,
+                                                           environment.published,
+                                                           ring,
+                                                           serving_state,
+                                                           clients.get_queues(),
+                                                           peer_router,
+                                                           fetch_channel,
+                                                           snapshotter,
+                                                           serving_source.get(),
+                                                           executor.get(),
+                                                           result_counter,
+                                                           environment.process,
+                                                           status,
+                                                           details,
+                                                           environment.devices.marker,
+                                                           compute_build_id(config, type, environment.executable_id),
+                                                           environment.is_embedded,
+                                                           environment.is_alone_on_host,
+                                                           environment.is_spinning,
+                                                           environment.executor_use == ExecutorUse::kInAnyRole},
+                                            random(), environment.arena);
     for (const auto& agent : peer_agents) sequencer->get_stall_recorder().add_peer_agent(agent->get_pauses());
     agents.sequencer = sequencer.get();
     agents.log_writer = &storage->get_log_writer();
@@ -131,8 +145,7 @@ struct Replica::Parts final : StatusSource {
     if (!serving_state.has_tables() || environment.forces_second_instance) return nullptr;
     BeforeImageLimits limits = environment.before_image_limits;
     limits.reserves_heap = environment.is_spinning;
-    return std::make_unique<ServingSource>(view, serving_state, environment.arena, limits,
-                                           environment.snapshot_oracle);
+    return std::make_unique<ServingSource>(view, serving_state, environment.arena, limits, environment.snapshot_oracle);
   }
 
   StorageOptions add_rollback_repair(StorageOptions options) {

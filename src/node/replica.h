@@ -33,6 +33,9 @@ struct ProcessStatistics {
   Seqlock<HostStatus> host;
 };
 
+// In which roles a thread polls the executor at a high rate.
+enum class ExecutorUse : std::uint8_t { kNever, kAsFollower, kInAnyRole };
+
 // All referenced objects outlive the Replica.
 struct ReplicaEnvironment {
   Arena& arena;
@@ -44,7 +47,7 @@ struct ReplicaEnvironment {
   std::uint64_t random_seed = 0;
   std::size_t client_agent_count = 1;
   std::size_t peer_agent_count = 1;
-  bool has_executor = false;  // Not for an embedded state machine: the sequencer may wait for 32 commands.
+  ExecutorUse executor_use = ExecutorUse::kNever;
   bool is_alone_on_host = false;
   bool is_spinning = false;         // The threads that poll the peer agents never sleep.
   std::uint64_t executable_id = 0;  // Differs if the code of the state machine may differ.
@@ -80,7 +83,7 @@ struct NamedTask {
 struct ReplicaAgents {
   Agent* sequencer = nullptr;
   Agent* log_writer = nullptr;
-  Agent* executor = nullptr;  // Null unless ReplicaEnvironment::has_executor.
+  Agent* executor = nullptr;  // Null with ExecutorUse::kNever.
   std::vector<Agent*> client_agents;
   std::vector<Agent*> datagram_workers;  // As many as client_agents, or none.
   std::vector<Agent*> peer_agents;

@@ -21,7 +21,6 @@ enum class Activation : std::uint8_t {
   kWhileLeader = 1,
   kWhileUnloadedFollower = 2,
   kWhileLoadedFollower = 4,  // Replica::is_loaded_follower.
-  kUnlessLoadedFollower = kWhileLeader | kWhileUnloadedFollower,
   kUnlessUnloadedFollower = kWhileLeader | kWhileLoadedFollower,
   kWhileNotLeader = kWhileUnloadedFollower | kWhileLoadedFollower,
   kAlways = kWhileLeader | kWhileNotLeader,

@@ -104,7 +104,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   std::jthread startup_signal_thread = start_startup_signal_thread(signals);
   CpuMap cpu_map = resolve_cpu_map(config, id);
   const FileDescriptor cpu_claim = claim_spinning_cpus(config, cpu_map);
-  const ThreadLayout layout = plan_thread_layout(config, cpu_map, !is_built_in(type));
+  const ThreadLayout layout = plan_thread_layout(config, cpu_map);
   set_thread_affinity(cpu_map.background_cpus);
   const LogQueue log_queue;
   const AddressSpaceHolder address_space_holder;
@@ -152,7 +152,9 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
        .random_seed = std::uniform_int_distribution<std::uint64_t>()(device),
        .client_agent_count = layout.get_worker_count(),
        .peer_agent_count = layout.get_peer_agent_count(),
-       .has_executor = layout.has_executor_thread,
+       .executor_use = layout.has_executor_thread ? ExecutorUse::kInAnyRole
+                       : cpu_map.is_dedicated     ? ExecutorUse::kAsFollower
+                                                  : ExecutorUse::kNever,
        .is_alone_on_host = is_alone_on_host(config, node),
        .is_spinning = cpu_map.is_dedicated,
        .executable_id = compute_executable_id(!is_built_in(type)),

@@ -21,17 +21,16 @@ std::size_t count_io_threads(const CpuMap& cpu_map) {
 
 }  // namespace
 
-ThreadLayout plan_thread_layout(const Config& config, const CpuMap& cpu_map, bool is_embedded) {
+ThreadLayout plan_thread_layout(const Config& config, const CpuMap& cpu_map) {
   if (!cpu_map.is_dedicated && cpu_map.compact_cpu_count < 2) return {};
   const bool is_pipelined = config.max_connections <= kManyConnectionCount;
   const bool has_executor_thread =
-      cpu_map.is_dedicated && is_pipelined && !is_embedded && count_io_threads(cpu_map) >= kMinCpuCountOfExecutor;
+      cpu_map.is_dedicated && is_pipelined && count_io_threads(cpu_map) >= kMinCpuCountOfExecutor;
   const std::size_t thread_count = count_io_threads(cpu_map) - (has_executor_thread ? 1 : 0);
   const auto count_threads_above = [&](std::size_t count) { return thread_count - std::min(thread_count, count); };
   const std::size_t share_count = std::min<std::size_t>(thread_count * 2 / 5, 2);
-  const std::size_t pipelined_count = has_executor_thread ? kSufficientWorkerCount : kPipelinedWorkerCount;
   const std::size_t surplus_count =
-      count_threads_above(is_pipelined ? pipelined_count : kMaxWorkerCountOfTwoPeerThreads);
+      count_threads_above(is_pipelined ? kPipelinedWorkerCount : kMaxWorkerCountOfTwoPeerThreads);
   const std::size_t peer_thread_count = std::min(std::max(share_count, surplus_count), config.count_replicas() - 1);
   const std::size_t worker_thread_count = thread_count - peer_thread_count;
   return {.worker_thread_count = worker_thread_count,

@@ -25,6 +25,6 @@ struct ThreadLayout {
   [[nodiscard]] std::size_t get_peer_agent_count() const { return std::max<std::size_t>(peer_thread_count, 1); }
 };
 
-ThreadLayout plan_thread_layout(const Config& config, const CpuMap& cpu_map, bool is_embedded);
+ThreadLayout plan_thread_layout(const Config& config, const CpuMap& cpu_map);
 
 }  // namespace flatlog

@@ -31,6 +31,7 @@ class ThreadRuntime {
   void assign_peer_agents(PollingThread& main, PollingThread& writer);
   void assign_client_agents(PollingThread& main, PollingThread& writer, SharedAgent& sequencer);
   void assign_sequencer(PollingThread& main, PollingThread& writer, SharedAgent& sequencer) const;
+  void assign_executor(PollingThread& writer);
   void connect_wake_ups(PollingThread& main, PollingThread& writer);
   void keep_cpu_awake() const;
   void start_thread(const std::string& name, const CpuList& cpus, std::function<void()> body);

@@ -79,7 +79,7 @@ add_test(NAME RandomRun.EmbeddedWithStorageFaults COMMAND flatlog_simulator --se
 # From kSiteSeedOffset on, leadership must also return to a voter with the highest priority.
 add_test(NAME RandomRun.Sites COMMAND flatlog_simulator --seeds 700001..700300)
 add_test(NAME RandomRun.SitesWithRecoveryFaults COMMAND flatlog_simulator --seeds 3700001..3700200)
-# From kExecutorSeedOffset on, a leader runs its state machine ahead of its sequencer.
+# From kExecutorSeedOffset on, the state machine runs ahead of the sequencer.
 add_test(NAME RandomRun.Executor COMMAND flatlog_simulator --seeds 500001..500200)
 add_test(NAME RandomRun.ExecutorWithDatagramFaults COMMAND flatlog_simulator --seeds 2500001..2500100)
 # From kHandoverSeedOffset on, most failures of the leader cause a fast handover.

@@ -414,7 +414,8 @@ RunSummary run_random_simulation(std::uint64_t seed, bool prints_log) {
   if (seed % 1'000'000 >= kSiteSeedOffset && seed % 1'000'000 < kBoundedMoveSeedOffset)
     draw_placements(random, options);
   if (seed % 1'000'000 >= kExecutorSeedOffset && seed % 1'000'000 < kHandoverSeedOffset) {
-    options.node.has_executor = true;
+    options.node.executor_use = seed % 8 == 0 ? ExecutorUse::kAsFollower : ExecutorUse::kInAnyRole;
+    options.node.is_embedded = seed % 7 == 0;
     options.config.high_rate_entries_per_s = draw_one_of(random, {0, 0, 1000});
   }
   if (seed % 1'000'000 >= kHandoverSeedOffset && seed % 1'000'000 < kSiteSeedOffset) {

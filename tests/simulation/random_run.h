@@ -23,7 +23,7 @@ inline constexpr std::uint64_t kBoundedMoveSeedOffset = 800'000;
 inline constexpr std::uint64_t kSiteSeedOffset = 700'000;
 // From this offset to kSiteSeedOffset, they have a handover timeout, and half of them sites too.
 inline constexpr std::uint64_t kHandoverSeedOffset = 600'000;
-// From this offset to kHandoverSeedOffset, a leader has an Executor, and uses it at low rates.
+// From this offset to kHandoverSeedOffset, the nodes use an Executor at low rates, and some are embedded.
 inline constexpr std::uint64_t kExecutorSeedOffset = 500'000;
 // The 100,000 seeds from this offset on also apply each command to a ledger with small tables.
 inline constexpr std::uint64_t kCardSeedOffset = 400'000;

@@ -52,7 +52,7 @@ struct SimulatedNode::Process {
              .random_seed = node.scheduler_.get_random()(),
              .client_agent_count = node.environment_.options.client_agent_count,
              .peer_agent_count = node.environment_.options.peer_agent_count,
-             .has_executor = node.environment_.options.has_executor,
+             .executor_use = node.environment_.options.executor_use,
              .is_alone_on_host = node.environment_.options.is_alone_on_host,
              // Only dedicated mode has several peer agents.
              .is_spinning = node.environment_.options.peer_agent_count > 1,
@@ -227,10 +227,9 @@ void SimulatedNode::pause_process(Nanoseconds duration_ns) {
   poll_timer_.schedule_at(process_->pause_end_ns);
 }
 
-void SimulatedNode::pause_sequencer(Nanoseconds duration_ns) {
+void SimulatedNode::pause_agent(Agent* ReplicaAgents::* agent, Nanoseconds duration_ns) {
   if (!process_) return;
-  const auto thread =
-      std::ranges::find(process_->agents, process_->replica.get_agents().sequencer, &AgentThread::agent);
+  const auto thread = std::ranges::find(process_->agents, process_->replica.get_agents().*agent, &AgentThread::agent);
   if (thread != process_->agents.end()) thread->pause_end_ns = scheduler_.get_now_ns() + duration_ns;
 }
 

@@ -15,7 +15,7 @@ namespace flatlog {
 struct NodeOptions {
   std::size_t client_agent_count = 1;
   std::size_t peer_agent_count = 1;
-  bool has_executor = false;
+  ExecutorUse executor_use = ExecutorUse::kNever;
   Nanoseconds max_poll_delay_ns = 20 * kMicrosecond;  // From new work to the next round of polls.
   double poll_skip_probability = 0;                   // That an agent sits out a round.
   double worker_preemption_probability = 0;           // That a datagram worker stops at a step inside its poll.
@@ -69,7 +69,8 @@ class SimulatedNode {
   void pause_process(Nanoseconds duration_ns);
   // Pauses one agent or task, chosen at random.
   void pause_random_thread(Nanoseconds duration_ns);
-  void pause_sequencer(Nanoseconds duration_ns);
+  void pause_sequencer(Nanoseconds duration_ns) { pause_agent(&ReplicaAgents::sequencer, duration_ns); }
+  void pause_agent(Agent* ReplicaAgents::* agent, Nanoseconds duration_ns);
   void pause_agents(std::vector<Agent*> ReplicaAgents::* group, Nanoseconds duration_ns);
   // Pauses the task that has `name` in ReplicaAgents::tasks. A `duration_ns` of 0 resumes it.
   void pause_task(std::string_view name, Nanoseconds duration_ns);

@@ -7,7 +7,6 @@
 namespace flatlog {
 namespace {
 
-constexpr Index kMaxAppliesPerPoll = 2 * Admission::kMaxRequestsPerCycle;
 // Lines that are prefetched further ahead of the apply cursor would be evicted again.
 constexpr Index kMaxPrefetchLead = 128;
 // The dependent misses of one entry cost as much as those of several.
@@ -28,6 +27,11 @@ constexpr std::size_t kMaxQueriesPerPoll = 64;
 // Queries, timers and snapshots need the state machine, so the executor returns it after this time.
 constexpr Nanoseconds kMaxOffloadNs = 200 * kMicrosecond;
 constexpr std::size_t kMaxQueriesPerOffload = 1024;
+// About as long as one submission of the log writer, after which the executor could continue.
+constexpr Index kMaxAssistedCount = 256;
+// A follower whose committed and unapplied entries take this fraction of its ring accepts no others. The leader then
+// sees the overload as a commit delay, long before unconfirmed results fill the ring.
+constexpr std::size_t kOffloadedBacklogDivisor = 64;
 
 RaftOptions make_raft_options(const SequencerParts& parts, std::uint64_t random_seed) {
   const Config& config = parts.replica.config;
@@ -177,8 +181,10 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   const Index previous_durable_index = disk_.durable_index;
   std::size_t work_count = synchronize_hard_state();
   raft_.begin_cycle(now_ns, read_disk_state(now_ns));
-  work_count += parts_.peers.receive_frames(raft_, stalls_, now_ns);
-  work_count += receive_fetched_entries();
+  if (!is_executor_behind()) {
+    work_count += parts_.peers.receive_frames(raft_, stalls_, now_ns);
+    work_count += receive_fetched_entries();
+  }
   work_count += advance_install();
   track_leadership();
   work_count += admission_.admit_requests(now_ns, disk_.durable_index, auditor_.get_confirmed_index());
@@ -195,8 +201,8 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   const bool is_write_due = log_.get_last_index() > previous_last_index || disk_.durable_index > previous_durable_index;
   const bool yields_to_writer =
       leader_term_ == 0 && is_write_due && log_.get_commit_index() < applied_index_ + kMaxPrefetchLead;
-  const bool applies_entries = !is_installing_ && (!yields_to_writer || parts_.state.is_offloaded());
   const bool offloads = should_offload();
+  const bool applies_entries = !is_installing_ && (!yields_to_writer || offloads || parts_.state.is_offloaded());
   if (applies_entries) {
     if (leader_term_ != 0) work_count += replies_.release_held_replies();
     work_count += advance_state(offloads);
@@ -353,8 +359,27 @@ bool Sequencer::must_await_snapshot() const {
 }
 
 bool Sequencer::should_offload() const {
-  return parts_.executor != nullptr && is_rate_high_ && leader_term_ != 0 && admission_.was_serving_in_last_cycle() &&
-         !raft_.is_transferring();
+  if (parts_.executor == nullptr || !is_rate_high_) return false;
+  if (leader_term_ != 0)
+    return parts_.has_executor_as_leader && admission_.was_serving_in_last_cycle() && !raft_.is_transferring();
+  // The executor would not stop for must_await_snapshot.
+  return is_loaded_follower() && !is_installing_ &&
+         !admission_.is_log_full(log_.get_bytes_in_ring_after(disk_.durable_index));
+}
+
+bool Sequencer::is_executor_behind() const {
+  if (!parts_.state.is_offloaded() || leader_term_ != 0) return false;
+  const EntryRing& ring = parts_.ring;
+  return ring.get_bytes_after(applied_index_) - ring.get_bytes_after(log_.get_commit_index()) >
+         ring.get_capacity_bytes() / kOffloadedBacklogDivisor;
+}
+
+// A follower's executor shares its thread with the log writer. If both need more than that thread, the sequencer
+// applies entries during the writes, unless it has frames to accept.
+bool Sequencer::should_assist_executor() const {
+  if (leader_term_ != 0) return false;
+  const bool has_backlog = log_.get_commit_index() > applied_index_ + kMaxAppliesPerPoll;
+  return (is_executor_behind() || (has_backlog && !parts_.peers.has_frames())) && !parts_.executor->is_executing();
 }
 
 // Applies committed entries, or records those that the executor has executed. Returns their count. The state stays
@@ -364,15 +389,19 @@ std::size_t Sequencer::advance_state(bool offloads) {
   bool applies_entries = !offloads;
   if (parts_.state.is_offloaded()) {
     record_executed_entries();
-    if (!offloads || poll_time_ns_ >= offload_end_ns_ || applied_index_ == log_.get_commit_index()) {
+    const bool assists = should_assist_executor();
+    if (!offloads || assists || poll_time_ns_ >= offload_end_ns_ || applied_index_ == log_.get_commit_index()) {
       parts_.executor->stop_execution();
       record_executed_entries();
       parts_.state.set_offloaded(false);
       // The executor's thread is stalled, or the next entry cannot be offloaded.
-      applies_entries |= applied_index_ == offload_start_index_;
+      applies_entries |= assists || applied_index_ == offload_start_index_;
+    } else {
+      parts_.executor->advance_limit(log_.get_commit_index());
     }
   }
-  if (applies_entries && !must_await_snapshot()) apply_entries();
+  if (applies_entries && !must_await_snapshot())
+    apply_entries(offloads && leader_term_ == 0 ? kMaxAssistedCount : kMaxAppliesPerPoll);
   return applied_index_ - previous_index;
 }
 
@@ -380,7 +409,7 @@ void Sequencer::start_offload() {
   offload_start_index_ = applied_index_;
   offload_end_ns_ = std::min(poll_time_ns_ + kMaxOffloadNs, next_timer_ns_);
   parts_.state.set_offloaded(true);
-  parts_.executor->start_execution();
+  parts_.executor->start_execution(log_.get_commit_index());
 }
 
 void Sequencer::record_executed_entries() {
@@ -390,21 +419,20 @@ void Sequencer::record_executed_entries() {
   const Nanoseconds commit_time_ns = parts_.replica.clock.get_monotonic_ns();
   while (applied_index_ < last_index) {
     // A held reply needs the result checksum at its own index.
-    const Index count = replies_.may_hold_replies() ? 1 : last_index - applied_index_;
+    const Index count = leader_term_ != 0 && replies_.may_hold_replies() ? 1 : last_index - applied_index_;
     finish_group(parts_.state.record_commands(parts_.ring, executor.get_results(applied_index_ + 1, count)),
                  commit_time_ns);
   }
-  executor.release_results(last_index);
 }
 
-std::size_t Sequencer::apply_entries() {
+std::size_t Sequencer::apply_entries(Index max_count) {
   const Index backlog_count = log_.get_commit_index() - applied_index_;
   if (backlog_count == 0) return 0;
   // A transferring leader must answer its committed commands before it steps down.
   const Index max_postponed_count = raft_.is_transferring() || are_polls_rare_ ? 0 : kMaxPostponedCount;
   const Index due_count =
       std::max(backlog_count / kApplyDivisor, backlog_count - std::min(backlog_count, max_postponed_count));
-  const Index entry_count = std::min(backlog_count, std::clamp(due_count, kMinAppliesPerPoll, kMaxAppliesPerPoll));
+  const Index entry_count = std::min(backlog_count, std::clamp(due_count, kMinAppliesPerPoll, max_count));
   const Index previous_index = applied_index_;
   const Index last_index = applied_index_ + entry_count;
   const Clock& clock = parts_.replica.clock;
@@ -416,8 +444,8 @@ std::size_t Sequencer::apply_entries() {
       is_embedded || (leader_term_ != 0 && replies_.may_hold_replies()) ? 1 : ReplicatedState::kPrefetchGroupSize;
   for (Index checked_index = applied_index_; applied_index_ < last_index;) {
     if (prefetched_index_ <= applied_index_) prefetch_entries();
-    const Index max_count = std::min(std::min(last_index, prefetched_index_) - applied_index_, max_group_size);
-    finish_group(parts_.state.apply_commands(parts_.ring, max_count), start_ns);
+    const Index group_size = std::min(std::min(last_index, prefetched_index_) - applied_index_, max_group_size);
+    finish_group(parts_.state.apply_commands(parts_.ring, group_size), start_ns);
     if (start_ns == 0 || (!is_embedded && applied_index_ < checked_index + kAppliesPerClockRead)) continue;
     checked_index = applied_index_;
     // A slow state machine must not keep this replica silent for an election timeout, or count as a pause.
@@ -469,7 +497,7 @@ void Sequencer::run_timers(Nanoseconds now_ns) {
   next_timer_ns_ = now_ns + config_.heartbeat_interval_ns;
   is_rate_high_ = rate_detector_.record_progress(now_ns, log_.get_last_index());
   if (parts_.snapshot_source != nullptr) parts_.snapshot_source->set_rate_high(is_rate_high_);
-  const bool is_loaded = is_rate_high_ && !raft_.is_leader() && !raft_.is_fetch_needed();
+  const bool is_loaded = is_rate_high_ && !raft_.is_leader();
   if (is_loaded != is_loaded_follower()) is_loaded_follower_.store(is_loaded, std::memory_order_relaxed);
   admission_.run_timers();
   if (raft_.is_leader() && !raft_.has_quorum_log_space()) replies_.abort_overdue_commands(now_ns);

@@ -42,6 +42,7 @@ struct SequencerParts {
   bool is_embedded = false;
   bool is_alone_on_host = false;
   bool is_spinning = false;
+  bool has_executor_as_leader = false;
 };
 
 // The agent that owns Raft, the ring and the serving state. It connects them to the queues and the log writer.
@@ -65,6 +66,8 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   [[nodiscard]] bool is_ready_to_exit() const { return is_ready_to_exit_; }
 
  private:
+  static constexpr Index kMaxAppliesPerPoll = 2 * Admission::kMaxRequestsPerCycle;
+
   void send_frame(const Peer& peer, Bytes frame) override;
   bool send_append(const Peer& peer, const AppendRequest& request, Index last_index) override;
   [[nodiscard]] bool try_pause_writer() override { return writer_.try_pause(disk_.durable_index); }
@@ -91,7 +94,9 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   std::size_t advance_state(bool offloads);
   void start_offload();
   void record_executed_entries();
-  std::size_t apply_entries();
+  [[nodiscard]] bool is_executor_behind() const;
+  [[nodiscard]] bool should_assist_executor() const;
+  std::size_t apply_entries(Index max_count = kMaxAppliesPerPoll);
   void finish_group(std::span<const CommandResult> results, Nanoseconds commit_time_ns);
   void prefetch_entries();
   void publish_log();

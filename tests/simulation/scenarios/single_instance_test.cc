@@ -75,6 +75,33 @@ TEST_F(SingleInstanceScenario, SaveStopsPausingBeforeItsImagesReachTheLimit) {
   EXPECT_EQ(get_node(2).get_details().aborted_snapshot_count, 0);
 }
 
+TEST_F(SingleInstanceScenario, SaveDoesNotPauseAtAHighRate) {
+  ClusterOptions options = get_slow_save_options();
+  options.config.snapshot_bytes_per_s = 1000;
+  options.config.high_rate_entries_per_s = 100;
+  start_cluster(options);
+  const Index index = commit_checkpoint(1);
+  for (int count = 0; count < 200; ++count) {
+    commit_commands(1);
+    advance_time(2 * kMillisecond);
+  }
+  EXPECT_EQ(get_status(2).snapshot_index, index);
+}
+
+TEST_F(SingleInstanceScenario, StalledExecutorsStopNeitherCommandsNorSaves) {
+  ClusterOptions options{.replica_count = 3};
+  options.config.high_rate_entries_per_s = 0;
+  options.node.executor_use = ExecutorUse::kInAnyRole;
+  start_cluster(options);
+  for (const ReplicaId id : {1, 2, 3}) get_node(id).pause_agent(&ReplicaAgents::executor, kForever);
+  commit_commands(200);
+  const Index index = commit_checkpoint(1);
+  commit_commands(200);
+  for (const ReplicaId id : {1, 2, 3}) wait_for_snapshot(id, index);
+  converge_cluster();
+  EXPECT_TRUE(get_node(1).is_leader());
+}
+
 TEST_F(SingleInstanceScenario, FullQueueAbortsSaveAndChecksumButNoCommand) {
   ClusterOptions options = get_slow_save_options();
   options.node.before_image_limits = {.queue_bytes = 2 * kKibibyte, .heap_bytes = kMebibyte};

@@ -45,7 +45,7 @@ class ExecutorTest : public testing::Test {
 
   void start_offload() {
     offloaded.set_offloaded(true);
-    executor.start_execution();
+    executor.start_execution(commit_index);
   }
 
   void record_results() {
@@ -55,7 +55,7 @@ class ExecutorTest : public testing::Test {
       if (offloaded.record_commands(ring, executor.get_results(index, last_index + 1 - index)).empty())
         offloaded.record_entry(ring.get_entry(index));
     }
-    executor.release_results(last_index);
+    executor.advance_limit(commit_index);
     ring.release_entries(last_index);
   }
 
@@ -75,8 +75,8 @@ class ExecutorTest : public testing::Test {
   ReplicatedState expected{type, {}, kLimits, arena};
   ReplicatedState offloaded{type, {}, kLimits, arena};
   EntryRing ring{arena, kMebibyte};
-  std::atomic<Index> commit_index = 0;
-  Executor executor{offloaded, ring, commit_index, arena};
+  Index commit_index = 0;
+  Executor executor{offloaded, ring, arena};
   Random random{1};
   SessionId session_id = 0;
   Sequence sequence = 0;
@@ -90,6 +90,7 @@ TEST_F(ExecutorTest, ExecutesOnlyCommittedEntriesAndOnlyWhileStarted) {
   EXPECT_EQ(executor.poll(0), 7);
   stop_offload();
   commit_index += 3;
+  executor.advance_limit(commit_index);
   EXPECT_EQ(executor.poll(0), 0);
   EXPECT_EQ(get_applied_index(), commit_index - 3);
 }

@@ -20,7 +20,7 @@ CpuMap make_dedicated_map(std::size_t leader_cpu_count) {
 
 // Returns the counts of peer threads, worker threads and workers.
 std::array<std::size_t, 3> count_threads(const Config& config, const CpuMap& cpu_map) {
-  const ThreadLayout layout = plan_thread_layout(config, cpu_map, /*is_embedded=*/false);
+  const ThreadLayout layout = plan_thread_layout(config, cpu_map);
   return {layout.peer_thread_count, layout.worker_thread_count, layout.get_worker_count()};
 }
 
@@ -39,23 +39,20 @@ TEST(ThreadLayoutTest, FurtherLeaderCpusGoToWorkersUnlessConnectionsAreFew) {
   EXPECT_THAT(count_threads(make_config(5, 256), make_dedicated_map(7)), ElementsAre(4, 3, 3));
 }
 
-TEST(ThreadLayoutTest, ExecutorTakesOneOfEightCpusForFewConnectionsAndABuiltInStateMachine) {
-  const auto has_executor = [](std::size_t max_connections, std::size_t cpu_count, bool is_embedded) {
-    return plan_thread_layout(make_config(5, max_connections), make_dedicated_map(cpu_count), is_embedded)
-        .has_executor_thread;
+TEST(ThreadLayoutTest, ExecutorTakesOneOfEightCpusForFewConnections) {
+  const auto has_executor = [](std::size_t max_connections, std::size_t cpu_count) {
+    return plan_thread_layout(make_config(5, max_connections), make_dedicated_map(cpu_count)).has_executor_thread;
   };
-  EXPECT_TRUE(has_executor(256, 8, /*is_embedded=*/false));
-  EXPECT_THAT(count_threads(make_config(5, 256), make_dedicated_map(8)), ElementsAre(3, 4, 4));
-  EXPECT_FALSE(has_executor(256, 8, /*is_embedded=*/true));
-  EXPECT_FALSE(has_executor(256, 7, /*is_embedded=*/false));
-  EXPECT_FALSE(has_executor(4096, 8, /*is_embedded=*/false));
+  EXPECT_TRUE(has_executor(256, 8));
+  EXPECT_THAT(count_threads(make_config(5, 256), make_dedicated_map(8)), ElementsAre(4, 3, 3));
+  EXPECT_FALSE(has_executor(256, 7));
+  EXPECT_FALSE(has_executor(4096, 8));
 }
 
 TEST(ThreadLayoutTest, EachLeaderCpuHasOneThreadAndEachPeerThreadAFollower) {
   for (std::size_t cpu_count = 2; cpu_count <= 32; ++cpu_count) {
     for (std::size_t replica_count = 1; replica_count <= 8; ++replica_count) {
-      const ThreadLayout layout =
-          plan_thread_layout(make_config(replica_count), make_dedicated_map(cpu_count), /*is_embedded=*/false);
+      const ThreadLayout layout = plan_thread_layout(make_config(replica_count), make_dedicated_map(cpu_count));
       EXPECT_EQ(layout.peer_thread_count + layout.worker_thread_count, cpu_count);
       EXPECT_LT(layout.peer_thread_count, replica_count);
       EXPECT_FALSE(layout.has_worker_on_sequencer_thread);
