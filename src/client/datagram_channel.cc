@@ -77,7 +77,10 @@ void DatagramChannel::close_channel() {
 // ends the wait, so a past queue cannot delay a request by more than the present response time.
 Nanoseconds DatagramChannel::get_batch_end_ns() const {
   if (queue_delay_ns_ <= kMinBatchQueueDelayNs || !is_awaiting_replies()) return 0;
-  if (accepts_bundles_ && context_.datagrams.has_queued_packets()) return 0;  // It shares their datagram.
+  // It shares the datagram of queued packets. An overloaded leader keeps its queue short, and the wait would double it.
+  if (accepts_bundles_ && (context_.datagrams.has_queued_packets() || context_.throttle.is_active(context_.now_ns))) {
+    return 0;
+  }
   return send_time_ns_ + kBatchIntervalFactor * (queue_delay_ns_ - kMinBatchQueueDelayNs);
 }
 
