@@ -33,6 +33,8 @@ struct EventLoopOptions {
   // A session reads and writes its connection in batches of this size, or of 16 bytes per window slot if that is
   // more, up to 64 KiB. Raise it in a loop with few, busy sessions.
   std::size_t min_batch_bytes = 1024;
+  // False: no datagram has the requests or replies of two sessions, so a load test can stand for separate processes.
+  bool shares_datagrams = true;
 };
 
 struct SessionOptions {

@@ -32,6 +32,8 @@ constexpr double kRatePerGroup = 1200;
 // A thread with a higher rate has no time to take groups over, and a round over many would only add to its lag.
 constexpr double kBusyThreadRate = 60'000;
 constexpr std::size_t kGroupsPerBusyThread = 4;
+// Fewer groups have fuller bundles, and so need fewer system calls.
+constexpr std::size_t kBundlingGroupsPerBusyThread = 2;
 constexpr std::size_t kPollerDescriptorCount = 2;
 constexpr std::uint64_t kAccountsLeftFree = 1000;
 
@@ -100,10 +102,11 @@ GeneratorOptions plan_generator(const Workload& workload, const Config& config, 
   const bool is_spinning = !placement.cpus.empty();
   const bool is_busy = workload.get_peak_rate() > kBusyThreadRate * static_cast<double>(placement.max_thread_count) &&
                        workload.connection_count > kMaxGroupCount;
+  const std::size_t busy_count = workload.shares_datagrams ? kBundlingGroupsPerBusyThread : kGroupsPerBusyThread;
   // Each group takes one of every replica's connections.
   const std::size_t max_group_count =
       std::min({descriptors.max_group_count, (config.max_connections - workload.connection_count) / 2,
-                is_busy ? kGroupsPerBusyThread * placement.max_thread_count
+                is_busy ? busy_count * placement.max_thread_count
                         : static_cast<std::size_t>(workload.get_peak_rate() / kRatePerGroup)});
   const std::size_t group_count = std::max(placement.max_thread_count, is_spinning ? max_group_count : 0);
   return {

@@ -29,6 +29,8 @@ constexpr std::size_t kMinPipelinedCpuCount = 7;
 constexpr double kHighPipelinedRate = 2'250'000;
 // Two peer threads, and the seven workers that 1,200,000 datagrams per second need.
 constexpr std::size_t kMinLeaderCpuCount = 9;
+// With bundles, five workers saturate the sequencer, and the generator needs the other CPUs.
+constexpr std::size_t kBundleLeaderCpuCount = 7;
 // Above this rate, the default number of I/O threads would be busy for most of the time.
 constexpr double kMaxDefaultLayoutRate = 450'000;
 constexpr std::size_t kMaxWorkerCount = 8;
@@ -153,6 +155,11 @@ std::vector<std::string> plan_cpus(const Workload& workload, const ClusterShape&
   const std::size_t pipelined_count = kMinPipelinedCpuCount + (workload.get_peak_rate() > kHighPipelinedRate ? 1 : 0);
   if (is_pipelined) move_cpus(threads.generator_cpus, pipelined_count);
   move_cpus(threads.leader_cpus, is_pipelined ? pipelined_count : kMinLeaderCpuCount);
+  if (needs_more_workers && !is_pipelined && workload.shares_datagrams) {
+    for (CpuList& cpus = threads.leader_cpus; cpus.size() > kBundleLeaderCpuCount; cpus.pop_back()) {
+      threads.generator_cpus.push_back(cpus.back());
+    }
+  }
   return {fmt::format("leader_cpus=[{}]", fmt::join(threads.leader_cpus, ",")),
           fmt::format("generator_cpus=[{}]", fmt::join(threads.generator_cpus, ",")),
           fmt::format("background_cpus=[{}]", fmt::join(threads.background_cpus, ","))};

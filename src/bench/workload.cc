@@ -17,6 +17,7 @@ namespace flatlog::bench {
 namespace {
 
 constexpr std::array kCommandSetNames{"version_2", "card"};
+constexpr std::array kGatewayNames{"separate", "grouped"};  // By Workload::shares_datagrams.
 constexpr std::array<std::string_view, kOperationCount> kOperationNames{
     "hold",           "release",  "settle", "read",    "increment", "partial_release",
     "partial_settle", "purchase", "refund", "reverse", "repeat"};
@@ -209,10 +210,11 @@ Workload parse_document(const toml::table& document) {
   const TableReader reader(
       document, "the workload",
       {"seed", "commands", "connection_count", "account_count", "warmup_s", "hold_timeout_ms", "initial_hold_count",
-       "observer_count", "subscriber_count", "site_count", "site_round_trip_us", "phase", "fault"});
+       "observer_count", "subscriber_count", "gateways", "site_count", "site_round_trip_us", "phase", "fault"});
   Workload workload;
   workload.seed = reader.read_integer("seed", 0, std::numeric_limits<std::int64_t>::max());
   if (document.contains("commands")) workload.commands = reader.read_choice<CommandSet>("commands", kCommandSetNames);
+  if (document.contains("gateways")) workload.shares_datagrams = reader.read_choice<bool>("gateways", kGatewayNames);
   workload.connection_count = reader.read_integer("connection_count", 1, 100'000);
   workload.account_count =
       reader.read_integer("account_count", workload.commands == CommandSet::kCard ? 2 : 1, 1'000'000'000);

@@ -282,7 +282,7 @@ bool ClientSession::append_channel_request() {
     return true;
   const auto payload = append_session_request(RequestType::kOpenDatagramChannel, sizeof(OpenChannelRequest));
   if (!payload) return false;
-  store_struct(*payload, OpenChannelRequest{handle_.index, kAcceptsBundlesFlag});
+  store_struct(*payload, context_.make_channel_request(handle_.index));
   is_channel_request_pending_ = true;
   return true;
 }

@@ -37,6 +37,10 @@ struct LoopContext {
     request_timers.reserve_timers(options.max_requests);
   }
 
+  [[nodiscard]] OpenChannelRequest make_channel_request(std::uint32_t session_index) const {
+    return {session_index, options.shares_datagrams ? kAcceptsBundlesFlag : 0};
+  }
+
   EventLoopOptions options;
   std::uint32_t channel_number_limit;
   Nanoseconds now_ns = 0;  // The loop's latest reading of the clock.

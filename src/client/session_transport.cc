@@ -117,7 +117,7 @@ void SessionTransport::request_standby_channels(std::uint32_t client_token) {
   for (std::size_t index = 0; index < links_.size(); ++index) {
     SessionLink& link = links_[index];
     if (link.connection == nullptr || link.channel.is_requested()) continue;
-    if (!link.channel.send_request(*link.connection, client_token)) defer_link(index);
+    if (!link.channel.send_request(*link.connection, context_.make_channel_request(client_token))) defer_link(index);
   }
 }
 

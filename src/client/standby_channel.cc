@@ -10,9 +10,9 @@ struct OpenChannelFrame {
 
 }  // namespace
 
-bool StandbyChannel::send_request(Connection& connection, std::uint32_t client_token) {
+bool StandbyChannel::send_request(Connection& connection, const OpenChannelRequest& request) {
   is_requested_ = true;
-  const OpenChannelFrame frame{.request = {client_token, kAcceptsBundlesFlag}};
+  const OpenChannelFrame frame{.request = request};
   return connection.write_bytes(view_bytes(frame)).size_bytes == sizeof(frame);
 }
 

@@ -23,7 +23,7 @@ class StandbyChannel {
   [[nodiscard]] bool accepts_bundles() const { return accepts_bundles_; }
 
   // Each of these returns false if `connection` is of no further use.
-  bool send_request(Connection& connection, std::uint32_t client_token);
+  bool send_request(Connection& connection, const OpenChannelRequest& request);
   bool read_reply(Connection& connection, DatagramEndpoint& endpoint);
   // Ignores a datagram that is not the answer to the ping.
   void receive_packet(const Datagram& datagram, const Connection& connection, const DatagramEndpoint& endpoint);

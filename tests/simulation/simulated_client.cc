@@ -24,7 +24,8 @@ SimulatedClient::SimulatedClient(HostId host_id, const Config& config, Simulated
                               {.max_requests = 256,
                                .payload_pool_bytes = 128 * kKibibyte,
                                .uses_standby_connections = options.uses_standby_connections,
-                               .retransmission_timeout_ns = 4 * config.election_timeout_ns},
+                               .retransmission_timeout_ns = 4 * config.election_timeout_ns,
+                               .shares_datagrams = options.shares_datagrams},
                               options.channel_number_limit)) {
   for (std::size_t index = 0; index < options.session_count; ++index) sessions_.push_back(open_session());
   endpoint_.set_activity_callback([this] { request_poll(); });

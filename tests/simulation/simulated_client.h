@@ -19,6 +19,7 @@ struct SimulatedClientOptions {
   bool uses_standby_connections = true;
   Nanoseconds request_timeout_ns = 20 * kSecond;
   std::uint32_t channel_number_limit = kDefaultChannelNumberLimit;
+  bool shares_datagrams = true;
 };
 
 // Polls one EventLoop whenever it may have work. No method blocks.

@@ -168,6 +168,14 @@ TEST_F(DatagramClientScenario, SustainedLoadOnALongPathSharesDatagrams) {
   EXPECT_LT(get_now_ns() - end_ns, 18 * kMillisecond);
 }
 
+TEST_F(DatagramClientScenario, SessionsKeepTheirOwnDatagramsOnRequest) {
+  start_client({.session_count = 8, .shares_datagrams = false});
+  received_count_ = 0;
+  EXPECT_EQ(commit_batch(8), 8);
+  EXPECT_GT(sent_packets_.size(), 2);
+  EXPECT_GE(received_count_, sent_packets_.size());
+}
+
 TEST_F(DatagramClientScenario, LostBundleIsSentAgainByEachSession) {
   start_client({.session_count = 8});
   dropped_request_count_ = 1;

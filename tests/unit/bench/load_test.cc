@@ -239,7 +239,7 @@ TEST(ClusterSizingTest, HighPipelinedRateKeepsMoreGeneratorCpus) {
   EXPECT_EQ(count_generator_cpus(), 7);
 }
 
-TEST(ClusterSizingTest, HighRateOfSingleCommandsGetsMoreLeaderCpus) {
+TEST(ClusterSizingTest, HighRateOfSeparateGatewaysGetsMoreLeaderCpus) {
   HostCpus host{.allowed = CpuList(32)};
   std::iota(host.allowed.begin(), host.allowed.end(), 0);
   Workload workload = load_example("peak");
@@ -248,6 +248,8 @@ TEST(ClusterSizingTest, HighRateOfSingleCommandsGetsMoreLeaderCpus) {
   };
   EXPECT_EQ(count_leader_cpus(), kDefaultIoThreadCount);
   workload.phases.front().rate = 1'200'000;
+  EXPECT_EQ(count_leader_cpus(), 7);
+  workload.shares_datagrams = false;
   EXPECT_EQ(count_leader_cpus(), 10);
 }
 
