@@ -83,6 +83,16 @@ TEST_F(RequestThrottleTest, SessionsWithOnePhaseSpreadTheirRequestsOverTheInterv
   EXPECT_LT(std::ranges::max(std::span(counts).subspan(1)), 150);
 }
 
+TEST_F(RequestThrottleTest, SessionThatWasIdleFor200MsIsNotRefusedAtTheLongestInterval) {
+  for (int round = 0; round < 100; ++round) {
+    throttle_.record_reply(encode_request_interval(kMaxRequestIntervalNs), now_ns_);
+    count_burst();
+    now_ns_ += (200 * kMillisecond) + round;
+    throttle_.record_reply(encode_request_interval(kMaxRequestIntervalNs), now_ns_ - 1);
+    EXPECT_TRUE(throttle_.try_admit_request(session_, round % 2 == 0, now_ns_)) << round;
+  }
+}
+
 TEST(RequestIntervalTest, CodeIsExactToATenthOfAPercentAndAnyCodeIsValid) {
   EXPECT_EQ(encode_request_interval(0), 0);
   for (Nanoseconds interval_ns = 1; interval_ns <= kMaxRequestIntervalNs; interval_ns += interval_ns / 7 + 1) {
