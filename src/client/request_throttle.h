@@ -16,7 +16,7 @@ class RequestThrottle {
     RequestPacer pacer;
     Nanoseconds submit_time_ns = INT64_MIN / 2;
     Nanoseconds submit_gap_ns = 0;      // Between its last two submissions.
-    Nanoseconds jitter_ns = 0;          // Delays its next command, without lowering its rate.
+    Nanoseconds jitter_ns = 0;          // Delays its next request, without lowering its rate.
     std::uint64_t overload_number = 0;  // Of the overload in which it last submitted a request.
   };
 
@@ -44,7 +44,8 @@ class RequestThrottle {
                                   draw_duration_ns(now_ns, interval_ns_));
       session.overload_number = overload_number_;
     }
-    const Nanoseconds reserve_ns = is_query ? interval_ns_ : std::min(session.jitter_ns, interval_ns_);
+    const Nanoseconds reserve_ns =
+        std::min(std::min(session.jitter_ns, interval_ns_) + (is_query ? interval_ns_ : 0), kMaxRequestIntervalNs);
     if (!session.pacer.try_pass_request(now_ns, interval_ns_, burst_ns, reserve_ns)) return false;
     // Each fall of the interval moves the phases of the limited sessions together, which would cause such bursts too.
     session.jitter_ns = session.pacer.get_next_time_ns() > now_ns ? draw_duration_ns(now_ns, interval_ns_) : 0;
