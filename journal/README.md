@@ -5,6 +5,7 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 
 ## Latency and throughput
 
+- [Where the time goes](where-the-time-goes.md)
 - [The baseline, and the final commit against it](baseline.md)
 - [A data path that hides stalled threads and lost packets](data-path.md)
 - [How bytes reach peers and clients](transport.md)
@@ -13,6 +14,8 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 - [The cost of applying an entry](apply-throughput.md)
 - [Capacity on the datagram path](capacity.md)
 - [Command runs, and the cost of the serial step](command-runs.md)
+- [The executor thread](executor-thread.md)
+- [The order in which the sequencer reads its queues](request-queues.md)
 - [Admission by measured delay](overload.md)
 - [Connection setup and closing](connection-setup.md)
 - [Balancing connections among client agents](connection-balancing.md)
@@ -28,6 +31,7 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 - [One thread layout for any number of CPUs](thread-layout.md)
 - [Where the commit's microseconds go](commit-latency.md)
 - [The median against a bare probe](latency-budget.md)
+- [The stalls that nothing hides](stall-exposure.md)
 - [Naming the cause of a stall](flight-recorder.md)
 
 ## Consensus and availability
@@ -66,6 +70,8 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 
 - [The rules of ledger version 3](card-ledger.md)
 - [The tables of card holds, outcomes and batches](card-tables.md)
+- [A full card table, and reused ids](card-capacity.md)
+- [The ledger's time per command](ledger-speed.md)
 - [Loading a clearing file once](clearing-load.md)
 - [A card hold in 24 bytes](packed-holds.md)
 - [The ledger's tables](ledger-tables.md)
