@@ -68,3 +68,27 @@ read the snapshot twice, and whose restore did not overlap its writes.
 
 With `--commands version_2 --expiring 10000000`, 10 million of the holds expire during a save of one replica that serves 50,000 commands/s.
 In one run, the save was not aborted, no command was refused, and the hot path had no allocation, page fault or blocking switch.
+
+## Overlapping a restore, and keeping a download's rate
+
+A restore wrote 3 GiB of logs first, and then snapshots whose encoding, at about 570 MB/s per replica, left the disk idle. Now both run at once. A download lost the time of
+each sync, because its pacing forgot delays above 2 ms: 11.3 s instead of 10.2 s. Now the writes between two syncs make up for it. Each change affects only its own row.
+
+Card holds as above, on an otherwise idle host with 32 CPUs, old and new alternately. Unlike above, `flatlog bench` sent 20,000 commands/s during the rebuild, which
+ends when the replica logs that it is verified. The first old run lost 82 s of CPU time to the hypervisor, and the others at most 3 s.
+
+| | Before | After |
+|---|---|---|
+| Restore of all three, s | 23.8, 12.7, 13.3 | 12.4, 10.8, 12.3 |
+| Rebuild, s | 20.2, 14.1, 20.0 | 16.4, 13.8, 17.2 |
+| The clients' p99, ms | 13.8, 6.6, 6.8 | 10.6, 5.9, 7.0 |
+| The clients' p99.9, ms | 19.8, 7.8, 47.4 | 32.4, 7.3, 12.1 |
+
+The rebuild met its target of 15 s in one run of three. Its floor is 10.2 s of download at the default rate, and about 3 s to load. The slower runs also had slower
+commits, so I take the shared disk for their limit; I did not trace them. These were considered, and not built:
+
+| Option | Why not |
+|---|---|
+| A higher `catch_up_mib_per_s`, or larger writes | The commits of the serving replicas queue behind them on a shared disk. An operator with a disk per replica can raise the key. |
+| No pacing while nothing commits | It helps only an idle cluster, such as that of the script. |
+| Decode during the download | It saves about 1.5 s, since the index is built last. The state can be changed only after the log exists, which the download overlaps with. |
