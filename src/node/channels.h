@@ -83,6 +83,8 @@ struct ClientChannel {
 // The value of ReplyHeader::request_interval. The sequencer writes it, and the agents that send replies read it.
 struct alignas(kCacheLineBytes) SharedRequestInterval {
   std::atomic<std::uint16_t> code = 0;
+  // Set by a client agent that has no room for a request, and cleared by the sequencer.
+  alignas(kCacheLineBytes) std::atomic<bool> has_agent_overflow = false;
 };
 
 class ConnectionTable;

@@ -361,6 +361,7 @@ void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Byte
   if (!flow_control_.is_full() && requests_.push_request(record, payload)) {
     flow_control_.add_request(slot.load, sizeof(RequestRecord) + payload.size());
   } else {
+    if (!flow_control_.is_overloaded()) shared_.request_interval.has_agent_overflow = true;
     flow_control_.report_overload();
     answer_request(slot, request, Status::kBusy, Reason::kQueueFull);
   }

@@ -32,7 +32,7 @@ class ClientAgent final : public Agent {
     ConnectionTable& connections;              // Has Limits::get_slot_count slots for each agent.
     std::atomic<std::size_t>& admitted_count;  // The client connections that count toward Config::max_connections.
     std::atomic<std::size_t>& active_count;    // The connections that have just sent a request.
-    const SharedRequestInterval& request_interval;
+    SharedRequestInterval& request_interval;
     DatagramChannelTable* datagram_channels = nullptr;  // Has the same slots. Null without UDP.
     std::function<std::uint64_t()> count_datagram_requests = [] { return 0; };
   };

@@ -98,6 +98,8 @@ std::size_t Admission::admit_from_queue(RecordQueue& queue) {
 }
 
 void Admission::update_overload() {
+  std::atomic<bool>& has_overflow = request_interval_.has_agent_overflow;
+  if (has_overflow.load(std::memory_order_relaxed) && has_overflow.exchange(false)) overload_.record_agent_overflow();
   const Term term = is_serving() ? raft_.get_vote_state().term : 0;
   const Nanoseconds previous_interval_ns = overload_.get_request_interval_ns();
   if (std::exchange(overload_term_, term) != term) {

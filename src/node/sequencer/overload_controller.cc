@@ -106,11 +106,15 @@ void OverloadController::record_cycle(Nanoseconds now_ns, Index last_index, Inde
     unloaded_delay_ns_ -= (unloaded_delay_ns_ - sample->commit_delay_ns) / (overload_ ? kUnloadedDelayStepDivisor : 1);
   }
   update_rates(*sample);
+  const bool has_overflow =
+      std::exchange(has_agent_overflow_, false) && get_active_count() >= OverloadDetector::kMinActiveCount;
   if (!overload_) {
     if (get_active_count() >= OverloadDetector::kMinActiveCount) update_typical_delay(sample->commit_delay_ns);
     // After an idle time, the typical delay is 0.
     const Nanoseconds typical_delay_ns = std::min(get_base_delay_ns(), kMaxTypicalDelayNs);
-    if (!detector_.record_sample(*sample, {typical_delay_ns, get_normal_delay_ns(), get_active_count()})) return;
+    if (!detector_.record_sample(*sample, {typical_delay_ns, get_normal_delay_ns(), get_active_count()}) &&
+        !has_overflow)
+      return;
     start_overload(*sample, now_ns);
   }
   if (overload_ && !update_overload(*overload_, *sample)) {

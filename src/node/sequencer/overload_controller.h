@@ -40,6 +40,9 @@ class OverloadController {
   }
   // Call for each request that is refused because the ring or log is full.
   void record_overflow() { meter_.record_overflow(); }
+  // Call when a client agent begins to refuse requests for lack of room. It then limits each connection for a while, so
+  // the queue rises and falls, and would never count as a standing one.
+  void record_agent_overflow() { has_agent_overflow_ = true; }
   // Call only for a request that would otherwise be accepted. `in_flight_count` entries are appended and not applied.
   bool try_admit_request(const Request& request, Index in_flight_count, Nanoseconds now_ns) {
     if (overload_ && !try_admit_in_overload(*overload_, request, in_flight_count, now_ns)) return false;
@@ -104,6 +107,7 @@ class OverloadController {
   DelayMeter meter_;
   OverloadDetector detector_{true};
   std::optional<Overload> overload_;
+  bool has_agent_overflow_ = false;  // Since the last sample.
 
   std::span<ConnectionState> connections_;
   Nanoseconds period_start_ns_ = 0;
