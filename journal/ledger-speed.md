@@ -26,7 +26,7 @@ So all variants of a column ran at the same time on one CPU, three times. That r
 | [Reserves, and SipHash](card-capacity.md) | 352, 415, 312 | 519, 354, 420 | 331, 296, 296 | 122, 133, 109 |
 | No card timers within an idle second; outcomes prefetched 16 at a time | 343, 410, 302 | 504, 343, 415 | 315, 287, 286 | 121, 131, 107 |
 | Separate prefetch loops for absent and present keys, a second bucket, and the group of an earliest row | 319, 368, 276 | 457, 309, 338 | 293, 268, 271 | |
-| Not kept: the rules compiled once per operation (commit "Compile the card rules once for each operation") | 306, 361, 269 | 442, 308, 338 | | |
+| Not kept: the rules compiled once per operation (c3d48f64) | 306, 361, 269 | 442, 308, 338 | | |
 | The expiry changes below, and no copy of ids through the stack | 313, 356, 269 | 450, 313, 340 | 293, 263, 270 | 121, 130, 109 |
 | Not kept: xor in place of SipHash | 293, 331, 254 | 409, 340, 336 | | |
 
