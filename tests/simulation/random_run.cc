@@ -413,7 +413,9 @@ RunSummary run_random_simulation(std::uint64_t seed, bool prints_log) {
   if (seed % 5 == 1) options.node.before_image_limits = {.queue_bytes = 8 * kKibibyte, .heap_bytes = 16 * kKibibyte};
   if (seed % 1'000'000 >= kSiteSeedOffset && seed % 1'000'000 < kBoundedMoveSeedOffset)
     draw_placements(random, options);
-  if (seed % 1'000'000 >= kExecutorSeedOffset && seed % 1'000'000 < kHandoverSeedOffset) {
+  const bool has_ledger = seed % 1'000'000 / 100'000 == kCardSeedOffset / 100'000;
+  if ((seed % 1'000'000 >= kExecutorSeedOffset && seed % 1'000'000 < kHandoverSeedOffset) ||
+      (has_ledger && seed % 3 == 2)) {
     options.node.executor_use = seed % 8 == 0 ? ExecutorUse::kAsFollower : ExecutorUse::kInAnyRole;
     options.node.is_embedded = seed % 7 == 0;
     options.config.high_rate_entries_per_s = draw_one_of(random, {0, 0, 1000});
@@ -422,7 +424,6 @@ RunSummary run_random_simulation(std::uint64_t seed, bool prints_log) {
     options.config.handover_timeout_ns = draw_one_of(random, {2, 4, 10}) * kMillisecond;
     if (draw_one_of(random, {false, true})) draw_placements(random, options);
   }
-  const bool has_ledger = seed % 1'000'000 / 100'000 == kCardSeedOffset / 100'000;
   const std::unique_ptr<CardChecker> card_checker = has_ledger ? add_ledger(random, options) : nullptr;
   if (seed >= kFirstOperationSeed) {
     draw_standby_sites(random, options);

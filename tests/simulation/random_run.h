@@ -25,7 +25,8 @@ inline constexpr std::uint64_t kSiteSeedOffset = 700'000;
 inline constexpr std::uint64_t kHandoverSeedOffset = 600'000;
 // From this offset to kHandoverSeedOffset, the nodes use an Executor at low rates, and some are embedded.
 inline constexpr std::uint64_t kExecutorSeedOffset = 500'000;
-// The 100,000 seeds from this offset on also apply each command to a ledger with small tables.
+// The 100,000 seeds from this offset on also apply each command to a ledger with small tables. A third have an
+// Executor.
 inline constexpr std::uint64_t kCardSeedOffset = 400'000;
 
 struct RunSummary {
