@@ -2,6 +2,7 @@
 // valid packets, and it must go on serving another channel.
 #include "flatlog/ledger.h"
 #include "frame_edits.h"
+#include "io/packet_batch.h"
 #include "simulation/raw_datagram_client.h"
 
 namespace flatlog {
@@ -27,6 +28,19 @@ RawDatagramClient::Packet create_packet(RawDatagramClient& client, Bytes& input)
   return packet;
 }
 
+RawDatagramClient::Packet create_datagram(RawDatagramClient& client, Bytes& input) {
+  const auto choice = take_value<std::uint8_t>(input);
+  if (choice < 192) return create_packet(client, input);
+  RawDatagramClient::Packet bundle(sizeof(kBundleMarker));
+  for (int count = choice % 4; count > 0; --count) {
+    const RawDatagramClient::Packet packet = create_packet(client, input);
+    append_bytes(bundle, view_bytes(static_cast<BundledPacketSize>(packet.size())));
+    append_bytes(bundle, packet);
+  }
+  if (choice >= 224) edit_frame(bundle, input);
+  return bundle;
+}
+
 void fuzz_datagram_requests(Bytes input) {
   ClusterOptions options{
       .replica_count = 1, .state_machine_type = get_ledger_type(), .node = {.client_agent_count = 2}};
@@ -37,7 +51,7 @@ void fuzz_datagram_requests(Bytes input) {
   RawDatagramClient healthy_client(cluster, 1, 300);
   RawDatagramClient fuzzed_client(cluster, 1, 301, 8);
   while (!input.empty()) {
-    fuzzed_client.send_packet(create_packet(fuzzed_client, input));
+    fuzzed_client.send_packet(create_datagram(fuzzed_client, input));
     for (const ReplyHeader& reply : fuzzed_client.collect_replies(take_value<std::uint8_t>(input) * 4 * kMicrosecond)) {
       CHECK(reply.status != Status::kNotLeader);
     }
