@@ -11,3 +11,37 @@ requests. Their sessions recovered one packet per timeout, and kept the rest in 
 ## Choice
 
 A queue is skipped while another one's first request is over 250 µs older. The mean delay is then everybody's, and all queues fill together.
+
+Rejected unbuilt:
+
+- **One queue for all workers.** The producers would contend at the peak too.
+- **Clients report their own wait.** One gateway behind a bad link could then start an overload for all.
+
+## What else hid the queue
+
+Single runs on a noisy 32-vCPU host, with 2,000 connections on `emulated`, unless noted. Times are in ms.
+
+| Finding | Evidence | Change |
+|---|---|---|
+| A session with 32 unsent requests moved to TCP, and stayed while any request was unanswered. Its small writes cost more than bundles, so the generator fell further behind and more sessions moved | One stall at 2,600,000/s left a p99 of 142 | It waits for its replies and returns, once at most 16 requests are left |
+| Datagrams alone are no cure: the windows of the busiest sessions hid the queue for good | Without the move to TCP, p99 was 2,100 and no overload started | The move stays |
+| The allowance for a disk, 16 times the median commit delay, also excused an input queue | Model, 1.5 times the capacity: p99 20 for 100 ms, with the input target of 1.75. Both changes: 12 for 60 ms | It applies only to the commit delay |
+| A session spaced its packets by four queue delays, also in an overload | p99 from the submission to the leader's socket was 3.5 to 3.8, and 0.04 without | No spacing with bundles while it is throttled |
+| Each fall of the interval moved the sessions' phases together | 1 Gbit/s: 36 to 446 requests per ms, and 137,000/s committed. With jitter: 128 to 174, and 145,000/s | Each limited request is delayed by up to one interval, which does not add up |
+| The bound against clients that ignore the interval lowered it while the first replies were under way | 1 Gbit/s, from 100,000 to 3,000,000/s: the interval fell from 4.0 to 2.2, where 13 was right | The bound only stops a rise |
+| The leader refused requests that had kept to an earlier, shorter interval, after their wait | 9,000 to 27,000 refusals in 0.7 s, with a median of 6 | It enforces a rise only after 8 ms and two delays |
+
+## Tried without gain
+
+- **Halving the congestion window only when a retransmission is answered first.** That is no proof of a loss: after a pause, both copies wait in different sockets, and
+  either can win. The window fell as before, so it was not committed.
+- **A jitter that adds up,** a random walk of the phase, smoothed as well but changed a session's rate by 3%.
+- **A proportional gain of 1 instead of 0.6** lowered the model's steady p99 from 2.9 to 1.9, but an overload of two gateways then had a p99 of 440.
+
+## What still stands in the way
+
+- **The start.** A burst of 4 ms is no overload, and what has arrived by the detection must be committed. At 1.5 times the capacity that is about 10 ms of work. At 20 times it
+  was 7,755 entries, or 52 ms of a 1 Gbit/s link, whose queue then drops replies.
+- **Stalls.** A saturated sequencer has no spare capacity, so each stall of the host delays all requests for several times its length. In one trace it ran at a quarter of its speed for
+  25 ms, and the input delay reached 20.
+- **Few connections.** Flow control keeps the backlog of up to eight connections per client agent in their own buffers. A bulk load with a full window looks the same, so they are still not refused.
