@@ -59,7 +59,7 @@ void OverloadController::restart(Nanoseconds now_ns, Index last_index, Index app
   meter_.restart(now_ns, last_index, applied_index);
   detector_ = OverloadDetector(true);
   overload_.reset();
-  unloaded_delay_ns_ = kInitialUnloadedDelayNs;
+  unloaded_delay_ns_ = min_delay_ns_ = kInitialUnloadedDelayNs;
 }
 
 Nanoseconds OverloadController::get_base_delay_ns() const { return std::max(unloaded_delay_ns_, typical_delay_ns_); }
@@ -102,6 +102,7 @@ void OverloadController::record_cycle(Nanoseconds now_ns, Index last_index, Inde
     previous_active_count_ = std::exchange(active_count_, 0);
   }
   if (sample->has_commit && sample->commit_delay_ns < unloaded_delay_ns_) {
+    min_delay_ns_ = std::min(min_delay_ns_, sample->commit_delay_ns);
     // In an overload, one fast commit must not lower the limits of a disk whose delay varies.
     unloaded_delay_ns_ -= (unloaded_delay_ns_ - sample->commit_delay_ns) / (overload_ ? kUnloadedDelayStepDivisor : 1);
   }
@@ -155,8 +156,8 @@ void OverloadController::update_rates(const DelaySample& sample) {
 // A commit delay that the request interval cannot lower is no queue: the network or a disk has become slower. The
 // estimate also decays, so that one which is too high does not allow a queue for ever.
 void OverloadController::revise_unloaded_delay(Overload& overload, const DelaySample& sample) {
-  unloaded_delay_ns_ = static_cast<Nanoseconds>(static_cast<double>(unloaded_delay_ns_) /
-                                                (1 + static_cast<double>(sample.duration_ns) / kUnloadedDelayDecayNs));
+  const double decay_divisor = 1 + static_cast<double>(sample.duration_ns) / kUnloadedDelayDecayNs;
+  unloaded_delay_ns_ = std::max(static_cast<Nanoseconds>(static_cast<double>(unloaded_delay_ns_) / decay_divisor), min_delay_ns_);
   SteadyExcess& excess = overload.excess;
   excess.duration_ns += sample.duration_ns;
   if (!sample.has_commit) return;

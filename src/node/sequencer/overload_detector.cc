@@ -63,8 +63,9 @@ bool OverloadDetector::detect_surge(const DelaySample& sample, Nanoseconds typic
   const Nanoseconds growth_ns = std::min(queue_->total.duration_ns / kGrowthDivisor, sample.commit_delay_ns);
   // The measured delay is that of the oldest entries. At ten times the capacity, the newest will wait ten times as
   // long. Half of that counts, because the rate of a few milliseconds is inexact.
+  // That of a load which has just begun is too low until several commits have passed.
   const double rate = queue_->total.get_rate();
-  const auto predicted_ns = rate > queue_->deficit.usual_rate
+  const auto predicted_ns = rate > queue_->deficit.usual_rate && queue_->total.duration_ns > 4 * typical_delay_ns
                                 ? static_cast<Nanoseconds>(static_cast<double>(sample.in_flight_count) / rate)
                                 : 0;
   const Nanoseconds disk_allowance_ns = kTypicalDelayFactor * typical_delay_ns;

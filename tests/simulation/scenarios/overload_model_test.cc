@@ -95,6 +95,28 @@ const Bottleneck kBottlenecks[] = {
 
 INSTANTIATE_TEST_SUITE_P(All, BottleneckTest, testing::ValuesIn(kBottlenecks), testing::PrintToStringParamName());
 
+TEST_F(OverloadControllerTest, GoodputWithAVaryingWriteDurationStaysInALongOverloadOfTheWorkers) {
+  // This load is too low to give a typical delay.
+  start_model({.offered_rate = 20, .input_capacity = kCapacity, .write_duration_ns = 3 * kMillisecond});
+  run_at(2 * kCapacity, kSecond);
+  for (int second = 0; second < 15; ++second) {
+    double goodput = 0;
+    for (int count = 0; count < 50; ++count) {
+      model_.conditions.write_duration_ns = (count % 2 == 0 ? 2 : 4) * kMillisecond;
+      goodput += model_.run_for(20 * kMillisecond).goodput / 50;
+    }
+    EXPECT_GE(goodput, 0.9 * kCapacity) << "second=" << second;
+  }
+}
+
+TEST_F(OverloadControllerTest, LoadThatStartsAfterAnIdleTimeOnASlowDiskCausesNoRefusal) {
+  start_model({.query_fraction = 0.02, .write_duration_ns = 6 * kMillisecond});
+  for (int count = 0; count < 10; ++count) {
+    run_at(0, kSecond);
+    ASSERT_EQ(run_at(10 * kPeakRate, 100 * kMillisecond).count_refusals(), 0) << "count=" << count;
+  }
+}
+
 TEST_F(OverloadControllerTest, StallOf40MsAnywhereCausesNoRefusalWithSpareCapacity) {
   for (const Conditions& conditions :
        {Conditions{.input_capacity = kPeakRate / 0.75}, Conditions{.commit_capacity = kPeakRate / 0.75}}) {
