@@ -13,9 +13,10 @@ constexpr double kLateReplyFactor = 1.25;
 constexpr double kTimelyReplyFactor = 0.999;
 constexpr double kMaxTimeoutFactor = 4;
 constexpr std::size_t kSocketCount = 2;
-// A path that loses every large bundle, this often and for this long, has a lower MTU than its two hosts.
-constexpr std::size_t kMinLossCount = 16;
-constexpr Nanoseconds kMinLossDurationNs = 500 * kMillisecond;
+// A path has a lower MTU than its two hosts if the requests in large bundles of one period have this many more losses
+// than replies.
+constexpr std::int64_t kMinExcessLossCount = 16;
+constexpr Nanoseconds kLossPeriodNs = 500 * kMillisecond;
 constexpr Nanoseconds kSuspensionNs = 60 * kSecond;
 
 }  // namespace
@@ -58,10 +59,11 @@ void DatagramEndpoint::send_packets() {
 }
 
 void DatagramEndpoint::record_large_bundle_reply(Socket socket) {
-  loss_count_ = socket == Socket::kFirstTransmission ? 0 : loss_count_ + 1;
-  if (loss_count_ == 1) first_loss_ns_ = now_ns_;
-  if (loss_count_ >= kMinLossCount && now_ns_ - first_loss_ns_ >= kMinLossDurationNs)
-    suspended_until_ns_ = now_ns_ + kSuspensionNs;
+  if (now_ns_ >= loss_period_end_ns_) {
+    if (std::exchange(excess_loss_count_, 0) >= kMinExcessLossCount) suspended_until_ns_ = now_ns_ + kSuspensionNs;
+    loss_period_end_ns_ = now_ns_ + kLossPeriodNs;
+  }
+  excess_loss_count_ += socket == Socket::kRetransmission ? 1 : -1;
 }
 
 std::span<const Datagram> DatagramEndpoint::receive_packets(Socket socket, std::size_t max_count) {

@@ -61,21 +61,20 @@ class DatagramEndpoint {
  private:
   static constexpr Nanoseconds kInitialTimeoutNs = 10 * kMillisecond;
 
-  using Output = PacketBatch<kBatchSize, kMaxBundleBytes>;
+  using Output = PacketBatch<kBatchSize>;
 
   Output& get_output(Socket socket) { return outputs_[static_cast<std::size_t>(socket)]; }
 
   const Nanoseconds& now_ns_;
   std::unique_ptr<DatagramSockets> sockets_;
   std::unique_ptr<PacketCipher> cipher_;
-  std::vector<PacketBuffer> input_buffers_;
+  std::vector<BundleBuffer> input_buffers_;
   std::array<Datagram, kBatchSize> input_;
   std::vector<Output> outputs_;  // By socket.
   BatchPacer pacer_;
   bool is_batching_ = false;
-  // Of the requests in large bundles that were lost in a row.
-  std::size_t loss_count_ = 0;
-  Nanoseconds first_loss_ns_ = 0;
+  std::int64_t excess_loss_count_ = 0;  // Lost minus answered requests in large bundles, in the current period.
+  Nanoseconds loss_period_end_ns_ = 0;
   Nanoseconds suspended_until_ns_ = 0;  // No large bundle is sent before it.
   Nanoseconds smoothed_ns_ = 0;
   Nanoseconds deviation_ns_ = 0;

@@ -49,12 +49,12 @@ struct PacketRoute {
   IpEndpoint remote;
   IpAddress local_host{};  // As in Datagram.
   bool accepts_bundles = false;
-  std::size_t max_bundle_bytes = kMaxDatagramBytes;
+  std::size_t max_bundle_bytes = kMaxDatagramBytes;  // At most kMaxBundleBytes.
 };
 
 // The datagrams of one send call. A packet joins the last datagram for its destination if it fits, so the packets for
 // one destination keep their order.
-template <std::size_t kCapacity, std::size_t kBundleBytes = kMaxDatagramBytes>
+template <std::size_t kCapacity>
 class PacketBatch {
  public:
   [[nodiscard]] bool is_empty() const { return count_ == 0; }
@@ -94,7 +94,7 @@ class PacketBatch {
       const bool is_bundle = datagram.bytes.data() == buffer.data();
       const std::size_t offset = datagram.bytes.size() + (is_bundle ? 0 : kPrefixBytes);
       const std::size_t end_offset = offset + sizeof(BundledPacketSize) + packet.size();
-      if (!accepts_bundles_[index] || end_offset > std::min(route.max_bundle_bytes, kBundleBytes)) return 0;
+      if (!accepts_bundles_[index] || end_offset > route.max_bundle_bytes) return 0;
       if (!is_bundle) {
         store_struct(buffer, kBundleMarker);
         store_struct(buffer.subspan(sizeof(kBundleMarker)), static_cast<BundledPacketSize>(datagram.bytes.size()));
@@ -110,7 +110,7 @@ class PacketBatch {
   std::size_t count_ = 0;
   std::array<bool, kCapacity> accepts_bundles_{};
   std::array<Datagram, kCapacity> datagrams_;
-  std::array<std::array<std::byte, kPrefixBytes + kBundleBytes>, kCapacity> buffers_{};
+  std::array<std::array<std::byte, kMaxBundleBytes>, kCapacity> buffers_{};
 };
 
 }  // namespace flatlog

@@ -9,7 +9,7 @@ namespace flatlog {
 
 // With IPv6 and UDP headers, it leaves 52 bytes of a 1,500-byte MTU for a tunnel.
 inline constexpr std::size_t kMaxDatagramBytes = 1400;
-// The same for an MTU of 9,000 bytes. A client's bundle can be as large as its path allows, up to this.
+// The same for an MTU of 9,000 bytes. A bundle can be as large as its path allows, up to this.
 inline constexpr std::size_t kMaxBundleBytes = 8900;
 // Request numbers and a client's packet numbers start at 1 in each channel, and stay below this.
 inline constexpr std::uint32_t kChannelNumberLimit = 1U << 24U;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <optional>
@@ -46,6 +47,15 @@ class DatagramChannelTable {
   [[nodiscard]] std::optional<DatagramChannelInfo> find_channel(std::uint64_t channel_id) const;
   // Records an authentic packet. Returns false if it may have been recorded before.
   bool accept_packet_number(std::uint64_t channel_id, std::uint64_t packet_number);
+  // A path that has carried a channel's latest packet in a datagram of this size is trusted with as much in return.
+  // Precondition: find_channel has found `channel_id`.
+  void record_datagram_size(std::uint64_t channel_id, std::size_t size_bytes) {
+    slots_[get_slot_index(channel_id)].datagram_size_bytes.store(size_bytes, std::memory_order_relaxed);
+  }
+  [[nodiscard]] std::size_t get_max_bundle_bytes(std::uint64_t channel_id) const {
+    return std::max(slots_[get_slot_index(channel_id)].datagram_size_bytes.load(std::memory_order_relaxed),
+                    kMaxDatagramBytes);
+  }
 
  private:
   static constexpr unsigned kSlotIndexBits = 24;
@@ -61,6 +71,7 @@ class DatagramChannelTable {
     Seqlock<DatagramChannelInfo> info;
     alignas(kCacheLineBytes) std::atomic<std::uint64_t> replay_window;
     std::atomic<std::uint64_t> generation;  // Of its latest channel.
+    std::atomic<std::size_t> datagram_size_bytes;
   };
 
   std::span<Slot> slots_;

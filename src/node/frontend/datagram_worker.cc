@@ -82,7 +82,7 @@ std::size_t DatagramWorker::receive_requests(std::size_t socket_index, Nanosecon
   }
   for (Datagram& datagram : batch.first(count)) {
     if (datagram.arrival_time_ns == 0) datagram.arrival_time_ns = now_ns;
-    visit_packets(datagram, [this](const Datagram& packet) { handle_packet(packet); });
+    visit_packets(datagram, [&](const Datagram& packet) { handle_packet(packet, datagram.bytes.size()); });
   }
   requests_.publish_records();
   flush_packets();
@@ -94,13 +94,14 @@ std::size_t DatagramWorker::receive_requests(std::size_t socket_index, Nanosecon
 }
 
 // Nothing answers a packet that is not authentic, is a replay, or comes from another host than its connection.
-void DatagramWorker::handle_packet(const Datagram& packet) {
+void DatagramWorker::handle_packet(const Datagram& packet, std::size_t datagram_size_bytes) {
   const auto header = load_struct<PacketHeader>(packet.bytes);
   if (header.min_request_number == 0 || header.min_request_number >= kChannelNumberLimit) return;
   const std::optional<DatagramChannelInfo> channel = service_.channels.find_channel(header.channel_id);
   if (!channel || channel->remote_host != packet.remote.host) return;
   std::optional<Bytes> body = open_packet(cipher_.get(), channel->keys.receiving, packet.bytes);
   if (!body || !service_.channels.accept_packet_number(header.channel_id, header.packet_number)) return;
+  service_.channels.record_datagram_size(header.channel_id, datagram_size_bytes);
   Bytes frame = take_packet_frame(*body, sizeof(RequestHeader), kMaxRequestBytes);
   if (frame.empty()) return queue_packet(*channel, packet.remote.port, 0);
   for (; !frame.empty(); frame = take_packet_frame(*body, sizeof(RequestHeader), kMaxRequestBytes)) {
@@ -180,9 +181,11 @@ void DatagramWorker::queue_packet(const DatagramChannelInfo& channel, std::uint1
                             .packet_number = ++packet_number_,
                             .client_token = channel.client_token,
                             .min_request_number = channel.flags};
-  output_.add_packet(
-      {{channel.remote_host, remote_port}, channel.local_host, (channel.flags & kAcceptsBundlesFlag) != 0},
-      cipher_.get(), channel.keys.sending, header, body_size_bytes);
+  output_.add_packet({{channel.remote_host, remote_port},
+                      channel.local_host,
+                      (channel.flags & kAcceptsBundlesFlag) != 0,
+                      service_.channels.get_max_bundle_bytes(channel.channel_id)},
+                     cipher_.get(), channel.keys.sending, header, body_size_bytes);
   if (output_.is_full()) flush_packets();
 }
 

@@ -41,7 +41,7 @@ class DatagramWorker final : public Agent {
  private:
   std::size_t receive_requests(std::size_t socket_index, Nanoseconds now_ns);
   std::size_t receive_from_other_socket(bool is_idle, Nanoseconds now_ns);
-  void handle_packet(const Datagram& packet);
+  void handle_packet(const Datagram& packet, std::size_t datagram_size_bytes);
   void forward_request(const DatagramChannelInfo& channel, const PacketHeader& header, const Datagram& datagram,
                        Bytes frame);
 

@@ -157,7 +157,8 @@ void OverloadController::update_rates(const DelaySample& sample) {
 // estimate also decays, so that one which is too high does not allow a queue for ever.
 void OverloadController::revise_unloaded_delay(Overload& overload, const DelaySample& sample) {
   const double decay_divisor = 1 + static_cast<double>(sample.duration_ns) / kUnloadedDelayDecayNs;
-  unloaded_delay_ns_ = std::max(static_cast<Nanoseconds>(static_cast<double>(unloaded_delay_ns_) / decay_divisor), min_delay_ns_);
+  unloaded_delay_ns_ =
+      std::max(static_cast<Nanoseconds>(static_cast<double>(unloaded_delay_ns_) / decay_divisor), min_delay_ns_);
   SteadyExcess& excess = overload.excess;
   excess.duration_ns += sample.duration_ns;
   if (!sample.has_commit) return;

@@ -114,7 +114,7 @@ class OverloadController {
   std::size_t active_count_ = 0;
   std::size_t previous_active_count_ = 0;
 
-  Nanoseconds min_delay_ns_ = 0;  // The shortest commit delay of this term.
+  Nanoseconds min_delay_ns_ = 0;       // The shortest commit delay of this term.
   Nanoseconds unloaded_delay_ns_ = 0;  // The same, unless revise_unloaded_delay has changed it.
   Nanoseconds typical_delay_ns_ = 0;   // The median commit delay of the last seconds without an overload.
   Nanoseconds round_trip_ns_ = 0;

@@ -27,11 +27,11 @@ class DatagramClientScenario : public Scenario {
     get_network().set_datagram_filter([this](HostId source, HostId destination, Bytes bytes) {
       if (destination == client_->get_host_id()) {
         ++received_count_;
-        return !take_drop(dropped_reply_count_);
+        return bytes.size() <= reply_limit_bytes_ && !take_drop(dropped_reply_count_);
       }
       if (source != client_->get_host_id()) return true;
       sent_packets_.push_back({load_struct<PacketHeader>(bytes), bytes.size()});
-      return bytes.size() <= path_limit_bytes_ && !take_drop(dropped_request_count_);
+      return bytes.size() <= request_limit_bytes_ && !take_drop(dropped_request_count_);
     });
     advance_time(100 * kMillisecond);
     for (int count = 0; count < 20; ++count) commit_batch(1);
@@ -72,7 +72,9 @@ class DatagramClientScenario : public Scenario {
   SimulatedClient* client_ = nullptr;
   std::vector<SentPacket> sent_packets_;
   std::size_t received_count_ = 0;  // Datagrams.
-  std::size_t path_limit_bytes_ = kMaxBundleBytes;
+  // Larger datagrams are dropped.
+  std::size_t request_limit_bytes_ = kMaxBundleBytes;
+  std::size_t reply_limit_bytes_ = kMaxBundleBytes;
   // The next packets to drop.
   std::size_t dropped_request_count_ = 0;
   std::size_t dropped_reply_count_ = 0;
@@ -133,11 +135,27 @@ TEST_F(DatagramClientScenario, BundlesHaveTheSizeOfJumboFrames) {
 
 TEST_F(DatagramClientScenario, PathThatDropsLargeBundlesGetsSmallOnes) {
   start_client({.session_count = 8}, 8948);
-  path_limit_bytes_ = kMaxDatagramBytes;
+  request_limit_bytes_ = kMaxDatagramBytes;
   for (const Nanoseconds end_ns = get_now_ns() + kSecond; get_now_ns() < end_ns;) commit_batch(8, 512);
   sent_packets_.clear();
   EXPECT_EQ(commit_batch(8, 512), 8);
   for (const SentPacket& packet : sent_packets_) EXPECT_LE(packet.size_bytes, kMaxDatagramBytes);
+}
+
+TEST_F(DatagramClientScenario, RepliesUseLargeBundlesOnlyAfterLargeRequestsAndWhileTheyArrive) {
+  start_client({.session_count = 8}, 8948);
+  set_network_delay(kMillisecond);
+  const auto count_retransmissions = [this] {
+    const std::uint64_t previous_count = get_history().get_datagram_counts().retransmission_count;
+    commit_batch(40);
+    return get_history().get_datagram_counts().retransmission_count - previous_count;
+  };
+  for (int count = 0; count < 10; ++count) commit_batch(40);
+  EXPECT_EQ(count_retransmissions(), 0);
+  reply_limit_bytes_ = kMaxDatagramBytes;
+  EXPECT_GT(count_retransmissions(), 0);
+  for (const Nanoseconds end_ns = get_now_ns() + kSecond; get_now_ns() < end_ns;) commit_batch(40);
+  EXPECT_EQ(count_retransmissions(), 0);
 }
 
 TEST_F(DatagramClientScenario, OccasionalLossesKeepLargeBundles) {
