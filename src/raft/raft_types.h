@@ -54,7 +54,6 @@ struct DiskState {
   Index durable_index = 0;
   bool is_stalled = false;
   bool is_log_full = false;
-  bool is_log_almost_full = false;   // Also if it is full.
   bool awaits_confirmation = false;  // Nothing can be written until the results of a snapshot are confirmed.
   bool is_read_only = false;         // The replica is damaged, and nothing can be saved until Raft::is_repair_allowed.
   bool has_deleted_file = false;     // The next start may not find the entries up to durable_index.

@@ -22,8 +22,6 @@ constexpr Index kMaxPostponedCount = 256;
 // A leader whose polls are further apart leaves none, because they would wait for several such intervals.
 // The polls of an embedded state machine may be far apart because of its own commands.
 constexpr Nanoseconds kRarePollIntervalNs = 200 * kMicrosecond;
-// Of the log: several heartbeat intervals at the peak, and less than a snapshot that is on schedule leaves free.
-constexpr std::size_t kAlmostFullLogDivisor = 64;
 constexpr Index kAppliesPerClockRead = 64;
 constexpr std::size_t kMaxQueriesPerPoll = 64;
 // Queries, timers and snapshots need the state machine, so the executor returns it after this time.
@@ -273,8 +271,6 @@ DiskState Sequencer::read_disk_state(Nanoseconds now_ns) {
     const bool needs_leader = disk_.awaits_confirmation && !raft_.expects_result_notices();
     disk_.is_stalled = write_time_ns != 0 && now_ns - write_time_ns > config_.disk_stall_timeout_ns && !needs_leader;
     disk_.is_log_full = admission_.is_log_full(0);
-    const std::size_t capacity_bytes = parts_.replica.storage.get_statistics().capacity_bytes;
-    disk_.is_log_almost_full = admission_.is_log_full(capacity_bytes / kAlmostFullLogDivisor);
   }
   return disk_;
 }
@@ -497,8 +493,8 @@ void Sequencer::publish_log() {
   }
 }
 
-// Each group runs once per heartbeat interval. Their code has left the caches by then, and all of them with Raft's
-// timer would stop the leader for 30 us. So a spinning one runs them in turn. See journal/timer-groups.md.
+// Each group runs once per heartbeat interval. Their code has left the caches by then, and all of them with Raft's timer
+// would stop the leader for 30 us. So a spinning one runs them in turn. See journal/timer-groups.md.
 void Sequencer::run_timers(Nanoseconds now_ns) {
   constexpr std::array kGroups = {&Sequencer::run_admission_timers, &Sequencer::run_audit_timers,
                                   &Sequencer::run_status_timers};

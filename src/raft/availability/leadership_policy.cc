@@ -150,9 +150,7 @@ bool LeadershipPolicy::has_disk_fault() const {
       disk.is_stalled && health_.count_voters(std::bind_front(&ProgressMonitor::is_replicating, &monitor_)) > 0;
   if ((has_slower_disk || is_ring_filling) && disk.durable_index < log.get_commit_index()) return true;
   // Without an intact majority, a successor could not commit the pending commands, and so would not even serve reads.
-  if (disk.has_deleted_file) return monitor_.has_quorum_log_space();
-  // A full log would refuse the commands that arrive before the next timer.
-  return disk.is_log_almost_full;
+  return disk.has_deleted_file ? monitor_.has_quorum_log_space() : disk.is_log_full;
 }
 
 // Returns a voter that lacks this leader's disk fault or apply backlog, if it has either.

@@ -362,16 +362,6 @@ TEST_F(ProgressScenario, LeaderThatNeedsAFollowerWithADeletedFileIsReplaced) {
   EXPECT_LT(measure_commit_latency_ns(), 10 * kMillisecond);
 }
 
-TEST_F(ProgressScenario, LeaderWithALateSnapshotTransfersLeadershipBeforeItsLogRefusesACommand) {
-  start_with_default_timeouts(3);
-  get_node(1).pause_task("snapshotter", kHangDurationNs);
-  while (get_status(1).is_serving != 0) {
-    ASSERT_EQ(wait_for_outcome(get_client().submit_command()), Status::kOk);
-  }
-  wait_for_leader(1);
-  commit_commands(1);
-}
-
 TEST_F(ProgressScenario, LeaderThatNeedsAFollowerWithAFullLogIsReplaced) {
   start_cluster();
   block_leader_links({4, 5});
