@@ -493,36 +493,19 @@ void Sequencer::publish_log() {
   }
 }
 
-// Each group runs once per heartbeat interval. Their code has left the caches by then, and all of them with Raft's timer
-// would stop the leader for 30 us. So a spinning one runs them in turn. See journal/timer-groups.md.
 void Sequencer::run_timers(Nanoseconds now_ns) {
-  constexpr std::array kGroups = {&Sequencer::run_admission_timers, &Sequencer::run_audit_timers,
-                                  &Sequencer::run_status_timers};
-  const bool runs_in_turn = parts_.is_spinning && status_.is_serving != 0;
-  const Nanoseconds interval_ns = config_.heartbeat_interval_ns / (runs_in_turn ? std::ssize(kGroups) : 1);
-  const bool is_late = now_ns - std::exchange(next_timer_ns_, now_ns + interval_ns) >= interval_ns;
-  if (runs_in_turn && !is_late) return (this->*kGroups.at(timer_call_count_++ % kGroups.size()))(now_ns);
-  for (const auto run_group : kGroups) (this->*run_group)(now_ns);
-}
-
-void Sequencer::run_admission_timers(Nanoseconds now_ns) {
+  next_timer_ns_ = now_ns + config_.heartbeat_interval_ns;
   is_rate_high_ = rate_detector_.record_progress(now_ns, log_.get_last_index());
   if (parts_.snapshot_source != nullptr) parts_.snapshot_source->set_rate_high(is_rate_high_);
   const bool is_loaded = is_rate_high_ && !raft_.is_leader();
   if (is_loaded != is_loaded_follower()) is_loaded_follower_.store(is_loaded, std::memory_order_relaxed);
   admission_.run_timers();
   if (raft_.is_leader() && !raft_.has_quorum_log_space()) replies_.abort_overdue_commands(now_ns);
-}
-
-void Sequencer::run_audit_timers(Nanoseconds now_ns) {
   if (!is_installing_) auditor_.run_timers(!disk_.is_log_full);
-  stalls_.run_timer(now_ns);
-  poll_schedule_.record_stall_count(now_ns, parts_.process.thread_stall_count);
-}
-
-void Sequencer::run_status_timers(Nanoseconds now_ns) {
   publish_status(now_ns);
   freshness_.publish_fetching_members(status_);
+  stalls_.run_timer(now_ns);
+  poll_schedule_.record_stall_count(now_ns, parts_.process.thread_stall_count);
   log_wait_reason(now_ns);
   if (!is_shutdown_requested_) return;
   raft_.stop_campaigning();

@@ -102,9 +102,6 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   void publish_log();
   std::size_t publish_notice();
   void run_timers(Nanoseconds now_ns);
-  void run_admission_timers(Nanoseconds now_ns);
-  void run_audit_timers(Nanoseconds now_ns);
-  void run_status_timers(Nanoseconds now_ns);
   void synchronize_removals();
   void synchronize_membership_record();
   void publish_operator_records();
@@ -153,7 +150,6 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   ReplicaStatus status_;
   StatusDetails details_;
   Nanoseconds next_timer_ns_ = 0;
-  std::size_t timer_call_count_ = 0;
   Nanoseconds next_wait_message_ns_ = 0;
   Nanoseconds exit_time_ns_ = 0;
 
