@@ -148,3 +148,12 @@ For noise, a real-time process on each CPU took it for 1 to 40 ms, on average 60
 | 1000 | 0, 0, 0, 0 | 4, 9, 22, 26 | 453, 603, 430, 391 | 7,989, 0, 312,092, 282,864 |
 
 The refusals come from the [overload control](../docs/internals/architecture.md#overload), mostly when the hypervisor also took much of the CPU time. Four runs do not show that both settings refuse equally often.
+
+A later series had milder noise, 1 to 12 ms twice per second on each CPU, on a development machine with other work and under 0.8 s of steal time. Each cell is three runs of 8 s that alternated, without a miss:
+
+| Case | Slowest request by default, ms | With `handover_timeout_us = 1000` | Elections by default; with it |
+|---|---|---|---|
+| No fault | 16.3, 12.1, 12.5 | 16.2, 14.6, 13.4 | 0; 0 |
+| The leader is cut off | 74.4, 56.2, 60.0 | 59.7, 60.8, 62.2 | 1 each; 1, 1 and 2 |
+
+The ranges overlap, and the medians of p99.99 were 11.1 ms for both without the fault. The cause of the second election in one run is not known.

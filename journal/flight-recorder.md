@@ -36,3 +36,6 @@ At the [peak](../docs/reference/performance.md) on `emulated`, which is not dura
 under 0.1% of a follower's. On a 32-core AMD EPYC virtual machine, the quietest runs of `workloads/peak.toml`'s traffic had a p50 of 98 and 102 µs with it, and 106, 109 and
 112 µs without. On a host that lost a quarter of its CPU time, p50 was 135, 155 and 198 µs with it, and 117 to 124 without. So the cost is not established.
 `--set stall_threshold_us=0` repeats the comparison.
+
+Separate runs cannot resolve 2%, so the recorder was then switched on and off [within a run](median-and-serial-step.md#method), on a quiet machine. Four pairs in three runs had a p50 of 98.1, 98.1, 90.3 and 90.9 µs with it, and 98.1, 98.3, 90.1 and 90.7
+without: at most 0.3%.

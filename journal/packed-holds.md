@@ -112,3 +112,19 @@ exceed the target, but they may provoke the steal: a peak with a small state on 
 tested on one host: the pacer must finish before the log fills, and 3.6 GB at 32 MiB/s needs over 20 GB of log per replica. That needs five hosts.
 
 **A packed hold is not faster than a record** in a table that fits the caches: 375 against 337 ns per command with a million holds.
+
+## Saves, separated from steal time
+
+Five replicas of 40 million holds ran `card-day.toml` for 14 s on a quiet machine, with a trace of the scheduler. The spinning CPUs had 20 ms of steal time in all.
+
+| Seconds | Processor time of the saves, cores | Commit p50 | Commit p99.99 of each second, µs |
+|---|---|---|---|
+| 2 without a save | 0 | 75 to 79 | 266, 307 |
+| 2 with every background CPU kept busy by a loop | 0.3 | 72 to 74 | 1,786, 340 |
+| 10 with saves | 0.3 to 2.7 | 72 to 86 | 214, 303, 428, 212, 218, 278, 214, 393, 750, 379 |
+
+The saves sent no interprocessor interrupt to a spinning CPU, so there are no TLB shootdowns. The processes had 8,400 page faults at the start of the saves, with the same result. No thread of the guest took a replica's CPU for 1 ms, and neither
+the saves nor busy background CPUs provoked steal time. So saves add about 5 µs to the median, and the seconds of 5 ms were the hypervisor's. The target of 250 µs is still missed in six of these ten seconds, and in both without a save.
+Whether 110 GB of guest memory provokes steal time is not known: this run used about 40.
+
+The change of leader was [probably a full log](bugs/overload/refusals-before-a-full-leader-transfers.md).

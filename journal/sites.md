@@ -46,3 +46,25 @@ The distance adds 52 µs more than its round trip to the median, and 179 µs to 
 In one run at the peak with 2.7 s of steal time, a follower's site of two voters was cut off for 300 s, at a round trip of 1 ms. It had no election and no miss. Its p50 / p99 / p99.9 / p99.99
 were 1,147 / 1,278 / 1,368 / 5,702 µs, and the slowest request took 13 ms. The median second had a p99.99 of 1,401 µs, and `flatlog stalls` named 7 follower pauses of up to 9 ms. The two voters
 caught up 4.9 and 6.2 s after the partition ended.
+
+## Why a lost site lengthens the tail
+
+With all voters, a commit depends on one thread, for the two thirds of the time that it is inside a poll. With a bare majority it also depends on the leader's log writer, up to two peer threads, and two threads of each follower,
+all of the time. That is 13 times the exposure to the host's stalls. A trace of the scheduler in a run with a lost site shows whose stalls those are:
+
+| Run of 9 to 30 s, 1 ms apart | Steal time, s | p50 / p99 / p99.9 / p99.99, µs |
+|---|---|---|
+| No fault | 0.05 | 1,114 / 1,229 / 1,327 / 1,704 |
+| A site of two voters is cut off | 0.09 | 1,114 / 1,212 / 1,286 / 1,524 |
+| The same, with the trace | 13.4 | 1,172 / 1,720 / 4,325 / 7,700 |
+
+These runs alternated the variants below, so they are not the default's figures. In the last, no thread of the guest took a replica's CPU for 1 ms, and the slowest 0.1% waited 5.5 ms for their commit. So the hypervisor
+causes the tail, and without steal time a lost site adds nothing to it.
+
+| Option | Outcome |
+|---|---|
+| Standby threads for the log writers and the peer agents | Not built. A lock is never taken from its holder, and these threads work for 60 to 100% of the time, so by that estimate the exposure would fall by 40%. The run of 300 s needs a factor of ten or more. |
+| The generator polls a group only when its oldest request can have a reply | Kept, and a gain of the instrument: p50 1,109 instead of 1,136, and p99 1,217 instead of 1,253. It changes nothing without the distance. |
+| Half of the [interval between batches](peer-batching.md); none | p50 −12 and p99 −10 to −18; −11 to −14 and −9 to −19. Not kept: it doubles the packets between sites, and p99.99 stayed above 1,250. |
+
+**What stands in the way of the round trip plus 250 µs:** that is the target without sites, which is [barely within reach](slowest-requests.md), and a request that takes 1.1 ms meets the host's periodic pauses at more of its stages.
