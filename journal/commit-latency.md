@@ -67,7 +67,7 @@ the remaining interval is concurrent with those commands, and no client can tell
 | With the pause | 131, 133 | 254, 266 | 1,507, 1,802 |
 | Without | 118, 113 | 399, 346 | 2,261, 2,196 |
 
-Neither meets that workload's target of 400 at p99.9. Without injected stalls, the pause costs every request more than it saves the few. So it is off, and `sequencer_pause_us = 8` restores it.
+Neither meets that workload's target of 400 at p99.9. Without injected stalls, the pause costs every request more than it saves the few. So it is off, and `sequencer_pause_us = 8` restores it. It [later became adaptive](stall-exposure.md).
 
 ## The tail
 

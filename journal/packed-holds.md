@@ -123,7 +123,7 @@ Five replicas of 40 million holds ran `card-day.toml` for 14 s on a quiet machin
 | 2 with every background CPU kept busy by a loop | 0.3 | 72 to 74 | 1,786, 340 |
 | 10 with saves | 0.3 to 2.7 | 72 to 86 | 214, 303, 428, 212, 218, 278, 214, 393, 750, 379 |
 
-The saves sent no interprocessor interrupt to a spinning CPU, so there are no TLB shootdowns. The processes had 8,400 page faults at the start of the saves, with the same result. No thread of the guest took a replica's CPU for 1 ms, and neither
+The saves caused no TLB shootdowns: the spinning CPUs had one interprocessor call in those ten seconds. The processes had 8,400 page faults at the start of the saves, with the same result. No thread of the guest took a replica's CPU for 1 ms, and neither
 the saves nor busy background CPUs provoked steal time. So saves add about 5 µs to the median, and the seconds of 5 ms were the hypervisor's. The target of 250 µs is still missed in six of these ten seconds, and in both without a save.
 Whether 110 GB of guest memory provokes steal time is not known: this run used about 40.
 

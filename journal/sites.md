@@ -50,7 +50,7 @@ caught up 4.9 and 6.2 s after the partition ended.
 ## Why a lost site lengthens the tail
 
 With all voters, a commit depends on one thread, for the two thirds of the time that it is inside a poll. With a bare majority it also depends on the leader's log writer, up to two peer threads, and two threads of each follower,
-all of the time. That is 13 times the exposure to the host's stalls. A trace of the scheduler in a run with a lost site shows whose stalls those are:
+all of the time. That is about 11 times the exposure to the host's stalls. A trace of the scheduler in a run with a lost site shows whose stalls those are:
 
 | Run of 9 to 30 s, 1 ms apart | Steal time, s | p50 / p99 / p99.9 / p99.99, µs |
 |---|---|---|
@@ -63,7 +63,7 @@ causes the tail, and without steal time a lost site adds nothing to it.
 
 | Option | Outcome |
 |---|---|
-| Standby threads for the log writers and the peer agents | Not built. A lock is never taken from its holder, and these threads work for 60 to 100% of the time, so by that estimate the exposure would fall by 40%. The run of 300 s needs a factor of ten or more. |
+| Standby threads for the log writers and the peer agents | Not built. A lock is never taken from its holder, and these threads work for 60 to 100% of the time, so by that estimate the exposure would fall by a third. The run of 300 s needs a factor of ten or more. |
 | The generator polls a group only when its oldest request can have a reply | Kept, and a gain of the instrument: p50 1,109 instead of 1,136, and p99 1,217 instead of 1,253. It changes nothing without the distance. |
 | Half of the [interval between batches](peer-batching.md); none | p50 −12 and p99 −10 to −18; −11 to −14 and −9 to −19. Not kept: it doubles the packets between sites, and p99.99 stayed above 1,250. |
 

@@ -1,6 +1,6 @@
 # What the slowest 0.01% wait for
 
-Times are in µs, on `peak.toml` with the `emulated` profile, which is not durable, on three quiet 32-vCPU AMD EPYC machines. Variants [alternate within one run](median-and-serial-step.md#method).
+Times are in µs, on `peak.toml` with the `emulated` profile, which is not durable, on three 32-vCPU AMD EPYC machines. Variants [alternate within one run](median-and-serial-step.md#method).
 Their percentiles leave out the few milliseconds around each request of over 330 or 400, which one stall of the host would otherwise decide. Two equal variants differ by up to 20 at p99.99, and 3 at p99.9.
 
 ## Problem
@@ -13,9 +13,9 @@ Each hot thread recorded its loops and polls of over 25, and a script joined the
 
 - **There are three periodic pauses, not one.** The guest's tick comes every 4 ms. Two more come every 10 ms each, probably the ticks of two hypervisors. Each stops all CPUs together, for 20 to 45 on a development
   machine, and about 70 on one of the quiet ones. Together they come 450 times per second, so p99 is the median plus one pause and the burst that follows it.
-- **The slowest 0.05% meet two pauses,** or one long one. In one run, 60% of them were due in three windows of 200 within the common period of 20 ms. The phases differ between machines, and so does p99.99.
+- **The slowest 0.05% meet two pauses,** or one long one. In one run, two thirds of them were due in three windows of 200 within the common period of 20 ms. The phases differ between machines, and so does p99.99.
 - **Of the 22 largest groups of requests over 235 in one run, all overlapped a pause of the leader's and the followers' threads together.** The first eight were 100 ms apart, and took 120 to 200.
-  In a second run, 8 of 22 were stalls of the sequencer alone, of 119 to 888. Seven were in polls without timers or a new snapshot, and their cause is not known.
+  In a second run, about half were stalls of the sequencer alone, of 119 to 888. All but one were in polls without timers or a new snapshot, and their cause is not known.
 - Other threads of the guest matter little: in 22 s, none took a spinning thread's CPU for over 400.
 
 No thread can hide a pause of all threads. The probe meets the same pauses, and has its p99.99 of 180 to 245 from a median that is 30 lower. So p99.99 moves with the median: 222 at 89, 242 at 93, and 270 at 100.
