@@ -10,9 +10,9 @@ because it also closes a live reader's full window.
 **Fix.** The node reads `TCP_INFO`, and closes a connection whose retransmissions or probes have had no answer for
 `subscriber_timeout_ms`.
 
-**A second cause.** The slot still stayed in use in some runs. A receiver that is short of buffer memory drops data and announces a window of 0.
+**A second cause.** A receiver that is short of buffer memory drops data and announces a window of 0.
 Linux then retransmits without counting either retransmissions or probes. The node now also closes a connection whose last retransmission has had no answer for a second.
-I found this state with a socket pair, and did not capture it in a failing run.
+I found this state with a socket pair, while looking for the cause of a script's failures. That cause was another: the script took `not_retained`, after its log had wrapped, for a used slot.
 
 **Cost.** One system call for each consumer every 1.25 s.
 
