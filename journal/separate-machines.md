@@ -89,3 +89,8 @@ writes that were not synced, and the marker was deleted as in a reboot. All four
 ## Questions for the fourth cluster
 
 Do bundles, paced by the client and packed by the workers, carry the peak there? What does each gain, and what is the next limit?
+
+## Questions for the last clusters
+
+How do the old and the new code compare, and what does each change gain? What happens with seven replicas, with three sites and the loss of one, with an MTU of 1,500 bytes, with
+bad traffic, and with faults near the capacity?
