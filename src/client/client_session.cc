@@ -16,6 +16,9 @@ constexpr Nanoseconds kChannelRetryIntervalNs = kSecond;
 constexpr std::uint64_t kBulkRequestCount = 32;
 // With fewer unsent and unanswered ones than this, it waits for the connection's replies and returns to datagrams.
 constexpr std::uint64_t kMinConnectionRequestCount = kBulkRequestCount / 2;
+// Above this request interval, a connection would carry each request in packets of its own, which prolongs an overload
+// of the network. See journal/separate-machines.md.
+constexpr Nanoseconds kMaxBulkIntervalNs = 250 * kMicrosecond;
 // After this many short results in a row, queries may use datagrams again. A long result then takes a second attempt.
 constexpr std::size_t kLongQueryCredit = 16;
 constexpr int kMaxProbeCount = 60;  // Two for each retransmission timeout.
@@ -219,10 +222,11 @@ ClientSession::TransportKind ClientSession::select_transport(const Request& requ
     if (transport_.is_borrowing() || connection_attempt_count_ >= kMaxLongQueryCount) return TransportKind::kNone;
   } else if (datagrams_.is_ready() && DatagramChannel::fits_in_packet(request)) {
     const std::uint64_t later_count = submit_count_ - request.submit_number;
-    if (connection_attempt_count_ == 0 && later_count < kBulkRequestCount) {
+    const bool is_slow = context_.throttle.get_interval_ns(context_.now_ns) > kMaxBulkIntervalNs;
+    if (connection_attempt_count_ == 0 && (is_slow || later_count < kBulkRequestCount)) {
       return datagrams_.has_room_for(request) ? TransportKind::kDatagrams : TransportKind::kNone;
     }
-    if (!needs_connection_ && connection_attempt_count_ + later_count < kMinConnectionRequestCount) {
+    if (!needs_connection_ && (is_slow || connection_attempt_count_ + later_count < kMinConnectionRequestCount)) {
       return TransportKind::kNone;
     }
   }

@@ -28,6 +28,7 @@ class RequestThrottle {
   }
 
   [[nodiscard]] bool is_active(Nanoseconds now_ns) const { return now_ns < end_time_ns_; }
+  [[nodiscard]] Nanoseconds get_interval_ns(Nanoseconds now_ns) const { return is_active(now_ns) ? interval_ns_ : 0; }
 
   // A request always passes if the session has submitted nothing for twice kMaxRequestIntervalNs.
   // A query passes only if the session's commands leave a part of its share unused.

@@ -141,6 +141,20 @@ TEST_F(OverloadScenario, VaryingNetworkDelayDoesNotLowerTheGoodput) {
   EXPECT_LE(result.p99_ns, 50 * kMillisecond);
 }
 
+TEST_F(OverloadScenario, ThrottledSessionSendsItsBacklogInDatagrams) {
+  start_gateways(get_options());
+  get_network().set_host_rate(1, 10'000'000);
+  offer_load(16'000, 400 * kMillisecond);
+  gateways_[0]->pause_process(600 * kMillisecond);
+  std::size_t accepted_count = 0;
+  for (int count = 0; count < 590; ++count, advance_time(kMillisecond))
+    accepted_count += get_history().get_outcome(gateways_[0]->submit_command(64)) ? 0 : 1;
+  ASSERT_GT(accepted_count, 40);
+  const std::uint64_t previous_count = get_history().get_datagram_counts().attempt_count;
+  advance_time(20 * kMillisecond);
+  EXPECT_GE(get_history().get_datagram_counts().attempt_count - previous_count, accepted_count);
+}
+
 TEST_F(OverloadScenario, PausesOf40MsAndAFailoverCauseNoRefusal) {
   constexpr std::int64_t kRate = 4'000;
   start_gateways(get_options());
