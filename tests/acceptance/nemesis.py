@@ -88,6 +88,13 @@ class Nemesis:
                     self.cluster.retry_admin_command("transfer-leadership", f"--replica={leader_id}")
                     self.cluster.wait_for_commits(500)
 
+    def compare_checksums(self) -> bool:
+        """Returns False if a node reported none. A difference raises, because a retry could hide a torn view."""
+        result = self.cluster.run_command("admin", "checksum")
+        if "checksums differ" in result.stderr:
+            raise RuntimeError(result.stdout + result.stderr)
+        return result.returncode == 0
+
     def choose_voters(self, count: int) -> list[int]:
         """Returns `count` voters. The first is the leader in most cases."""
         leader_id = self.cluster.wait_for_leader().node_id
@@ -403,7 +410,7 @@ def main() -> None:
             names = names or nemesis.random.sample(kinds, len(kinds))
             print(time.strftime("%H:%M:%S", time.gmtime()), names[-1], flush=True)
             nemesis.run_fault(names.pop())
-        cluster.retry_admin_command("checksum")
+        cluster.wait_until(nemesis.compare_checksums, "all nodes report their state checksum")
         cluster.wait_until(lambda: cluster.run_command("stalls").returncode == 0, "the replicas report their stalls")
         print("done", flush=True)
         sys.stdin.read()
