@@ -343,6 +343,7 @@ void ClientAgent::open_datagram_channel(Slot& slot, const RequestHeader& request
 
 void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Bytes payload) {
   if (flow_control_.must_refuse(slot.load)) {
+    flow_control_.record_refusal(slot.load);
     return answer_request(slot, request, Status::kBusy, Reason::kQueueFull);
   }
   const RequestRecord record{

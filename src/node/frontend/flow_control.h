@@ -93,6 +93,12 @@ class FlowControl {
     return is_overloaded() && load.size_bytes >= get_limit_bytes();
   }
 
+  // Call for each request that must_refuse. If many connections are at their limits, those hide the overload from the
+  // sequencer, and the queue would grow again as soon as they were lifted.
+  void record_refusal(const ConnectionLoad& load) {
+    if (!is_dominant(load)) report_overload();
+  }
+
   void add_request(ConnectionLoad& load, std::size_t size_bytes) {
     ++request_count_;
     ++load.request_count;

@@ -76,6 +76,26 @@ class OverloadScenario : public Scenario {
     converge_cluster();
   }
 
+  // The client agent's room for 1,700 requests is exhausted before a queue can count as standing.
+  void expect_bounded_overflow(std::size_t max_in_flight_bytes) {
+    ClusterOptions options = get_options();
+    options.node.disk = {.min_latency_ns = kMillisecond, .max_latency_ns = kMillisecond};
+    options.config.queue_size_bytes = 128 * kKibibyte;
+    options.config.max_in_flight_bytes = max_in_flight_bytes;
+    command_size_bytes_ = 64;
+    start_gateways(options);
+    get_network().set_datagram_filter([](HostId /*source*/, HostId /*destination*/, Bytes /*bytes*/) { return false; });
+    offer_load(1'000, kSecond);
+    offer_load(45'000, kSecond);
+    offer_load(80'000, 400 * kMillisecond);
+    const LoadResult result = offer_load(80'000, 300 * kMillisecond);
+    EXPECT_LE(result.p99_ns, 8 * kMillisecond);
+    EXPECT_GE(result.ok_count, 15'000);
+
+    offer_load(20'000, 300 * kMillisecond);
+    EXPECT_EQ(offer_load(20'000, 200 * kMillisecond).busy_count, 0);
+  }
+
   std::vector<SimulatedClient*> gateways_;
   std::size_t command_size_bytes_ = 448;  // An entry of 512 bytes.
   std::list<std::pair<CommandId, Nanoseconds>> unfinished_;
@@ -95,22 +115,10 @@ TEST_F(OverloadScenario, WaitIsBoundedOnSaturatedDisks) {
   expect_bounded_overload(7'000, 8 * kMillisecond);  // A write has up to 7 entries.
 }
 
-// The client agent's room for 1,700 requests is exhausted before a queue can count as standing.
-TEST_F(OverloadScenario, WaitIsBoundedIfAClientAgentOverflowsFirst) {
-  ClusterOptions options = get_options();
-  options.node.disk = {.min_latency_ns = kMillisecond, .max_latency_ns = kMillisecond};
-  options.config.queue_size_bytes = 128 * kKibibyte;
-  options.config.max_in_flight_bytes = 1536;
-  command_size_bytes_ = 64;
-  start_gateways(options);
-  get_network().set_datagram_filter([](HostId /*source*/, HostId /*destination*/, Bytes /*bytes*/) { return false; });
-  offer_load(1'000, kSecond);
-  offer_load(45'000, kSecond);
-  offer_load(80'000, 400 * kMillisecond);
-  const LoadResult result = offer_load(80'000, 300 * kMillisecond);
-  EXPECT_LE(result.p99_ns, 8 * kMillisecond);
-  EXPECT_GE(result.ok_count, 15'000);
-}
+TEST_F(OverloadScenario, WaitIsBoundedIfAClientAgentOverflowsFirst) { expect_bounded_overflow(1536); }
+
+// The connections' limits keep the queue shorter than the request interval would, so that the interval ends.
+TEST_F(OverloadScenario, WaitIsBoundedIfTheLimitsOfTheConnectionsHideTheOverload) { expect_bounded_overflow(512); }
 
 // The leader polls its agents every 2 ms, and a poll reads at most 64 datagrams of one command each.
 TEST_F(OverloadScenario, WaitIsBoundedOnASaturatedThread) {
