@@ -129,4 +129,4 @@ with many connections is the usual client, and no other change could lower the k
 | GSO and GRO | As many packets on the wire, padded to one size |
 | **Sealed packets, concatenated** | Chosen. 26 bytes for each packet, and 16 more with TLS. Channels, keys and replay checks are unchanged |
 
-Replies bundle well without a search of the queue, because the requests of one datagram stay together in the log.
+Replies bundle well without a search of the queue, because the requests of one datagram stay together in the log. [The results](request-queues.md#results) compare runs with and without bundles.
