@@ -242,7 +242,7 @@ std::size_t ClientAgent::read_requests(Nanoseconds now_ns) {
     requests_.publish_requests();
   }
   has_read_backlog_ = ready_count >= kMaxReadsPerPoll;
-  socket_wait_.record_poll(now_ns, has_read_backlog_);
+  socket_wait_.record_poll(now_ns, has_read_backlog_, ready_count < tokens.size());
   return ready_count - postponed_count;
 }
 

@@ -276,6 +276,22 @@ TEST_F(ClientAgentTest, BacklogInTheSocketsIsReportedAsItBuildsUp) {
   EXPECT_NEAR(run_query_load(connections, 100), 50 * kMillisecond, kMillisecond);
 }
 
+TEST_F(ClientAgentTest, ShortRoundOverAllConnectionsIsNoWaitInAnOverload) {
+  const std::vector<ConnectionPointer> connections = connect_to_second_agent(20);
+  request_interval_.code = 1234;
+  const auto run_rounds = [&](Nanoseconds round_ns) {
+    for (int count = 0; count < 10; ++count) {
+      for (const ConnectionPointer& connection : connections) send_request(*connection, RequestType::kQuery);
+      scheduler_.sleep_for(round_ns);
+      agents_[1].poll(clock_.get_monotonic_ns());
+      take_requests(1);
+    }
+    return last_wait_ns_;
+  };
+  EXPECT_EQ(run_rounds(kMillisecond), 0);
+  EXPECT_GE(run_rounds(4 * kMillisecond), 2 * kMillisecond);
+}
+
 TEST_F(ClientAgentTest, BurstOfAnIdleConnectionHasTheWaitOfTheBusyOnes) {
   const std::vector<ConnectionPointer> connections = connect_to_second_agent(65);
   run_query_load(std::span(connections).subspan(1), 300);
