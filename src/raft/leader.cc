@@ -113,9 +113,11 @@ void Leader::handle_append_response(const Peer& peer, const AppendResponse& resp
     return;
   }
   replicator_.handle_response(peer, response);
-  // A follower without log space may be needed for this term's first commit. It has space again once its results are
-  // confirmed, for which this replica must apply what that follower knows to be committed.
-  if (response.header.log_space != LogSpace::kAvailable && response.status == AppendStatus::kAccepted)
+  // A voter without log space, this one too, may be needed for this term's first commit. It has space again once its
+  // results are confirmed, for which this replica must apply what the followers know to be committed. A learner's key
+  // must not be able to commit entries.
+  const bool lacks_log_space = response.header.log_space != LogSpace::kAvailable || context_.disk.is_log_full;
+  if (lacks_log_space && response.status == AppendStatus::kAccepted && context_.log.get_membership().has_voter(peer.id))
     context_.log.advance_commit(std::min(response.applied.index, response.received_index));
   rounds_.handle_acknowledgement(peer);
   health_.record_response(peer);

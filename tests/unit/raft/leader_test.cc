@@ -64,6 +64,28 @@ TEST_F(CommitTest, AcknowledgementOfAnEarlierTermOrBeyondTheLogIsIgnored) {
   EXPECT_EQ(get_log().get_commit_index(), 0);
 }
 
+TEST_F(CommitTest, LeaderWithAFullLogAdoptsTheCommitIndexOfAVoter) {
+  start_leader({.entry_count = 5});
+  AppendResponse response = make_acknowledgement(2);
+  response.applied.index = 4;
+  deliver_frame(2, view_bytes(response));
+  ASSERT_EQ(get_log().get_commit_index(), 0);
+  get_disk().is_log_full = true;
+  deliver_frame(2, view_bytes(response));
+  EXPECT_EQ(get_log().get_commit_index(), 4);
+}
+
+TEST_F(CommitTest, LeaderDoesNotAdoptTheCommitIndexOfALearner) {
+  start_serving_leader({.learner_count = 1});
+  const Index commit_index = get_log().get_commit_index();
+  get_raft().append_entry(EntryType::kNoOp);
+  get_peer(4).log_space = LogSpace::kFull;
+  AppendResponse response = make_acknowledgement(4);
+  response.applied.index = get_log().get_last_index();
+  deliver_frame(4, view_bytes(response));
+  EXPECT_EQ(get_log().get_commit_index(), commit_index);
+}
+
 using ReplicationTest = RaftTest;
 
 TEST_F(ReplicationTest, RejectionRewindsOncePerStream) {
