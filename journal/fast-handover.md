@@ -157,3 +157,6 @@ A later series had milder noise, 1 to 12 ms twice per second on each CPU, on a d
 | The leader is cut off | 74.4, 56.2, 60.0 | 59.7, 60.8, 62.2 | 1 each; 1, 1 and 2 |
 
 The ranges overlap, and the medians of p99.99 were 11.1 ms for both without the fault. The cause of the second election in one run is not known.
+
+An attempt at a long quiet run met a host that stole 415 s in 240 s. It had five elections, of which the log's last lines show one as a handover, no miss, a p99.99 of 34 ms and a slowest request of 68 ms. Hot threads had 6 blocking
+switches, whose cause is not known. The default did not run beside it.
