@@ -98,7 +98,7 @@ struct Workload {
   std::uint64_t initial_hold_count = 0;
   std::size_t observer_count = 0;
   std::size_t subscriber_count = 0;
-  bool shares_datagrams = true;  // Within each gateway group.
+  bool shares_datagrams = false;  // Within each gateway group.
   std::vector<Phase> phases;
   std::vector<Fault> faults;  // Sorted by start_ns.
   std::size_t site_count = 0;

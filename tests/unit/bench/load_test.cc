@@ -248,9 +248,9 @@ TEST(ClusterSizingTest, HighRateOfSeparateGatewaysGetsMoreLeaderCpus) {
   };
   EXPECT_EQ(count_leader_cpus(), kDefaultIoThreadCount);
   workload.phases.front().rate = 1'200'000;
-  EXPECT_EQ(count_leader_cpus(), 7);
-  workload.shares_datagrams = false;
   EXPECT_EQ(count_leader_cpus(), 10);
+  workload.shares_datagrams = true;
+  EXPECT_EQ(count_leader_cpus(), 7);
 }
 
 TEST(ClusterSizingTest, RingAndEmulatedLogShrinkToFitMemory) {
