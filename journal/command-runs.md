@@ -78,13 +78,13 @@ verified, without a hot-path allocation. The first pair lost 1 to 8 s per run to
 The ranges overlap. Another machine of the same kind committed 2.5 million with mixed sizes for 6 s, and 4.0 million of 64 bytes for 1 s, in one run each.
 
 In the last three mixed steps, p99 was 22 to 47 ms in two of the three runs after the changes, and 5 to 6 ms in the third. Before, it was 6 to 10 ms in two runs, and 6 to 28 in
-the third. In a profiled run with 20 to 26 ms, the wait was between the read and the append. The cause is not known.
+the third. In a profiled run with 20 to 26 ms, the wait was between the read and the append. The cause was found [later](executor-thread.md#the-p99-above-the-capacity).
 
 ## Not built
 
 - **Batch entries.** After the changes, 53 to 59% of the sequencer is applying, which a batch entry does not shorten unless it also replaces the result cache and the
   result hash. Chaining and completing headers is 4 to 7%.
-- **An apply thread.** By those shares it would allow about 4 million per second with mixed sizes and 5.5 with 64 bytes, so it is the next step. Each follower
+- **An apply thread.** By those shares it would allow about 4 million per second with mixed sizes and 5.5 with 64 bytes, so it is the [next step](executor-thread.md). Each follower
   would need a third CPU, which this host lacks, and queries, before-images and installs assume one owner of the state.
 - **Receiving into the ring, and writing from it.** The copies outside the sequencer take 11 to 19% of a follower's I/O thread and 9% of a peer thread, and
   neither was saturated. The leader's sequencer must copy, because it decides the order.
