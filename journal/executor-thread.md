@@ -15,6 +15,7 @@ The targets are 4,000,000 commands/s with mixed sizes and 6,000,000/s with 64 by
 
 All runs are on `emulated`, which is not durable, with `ring_size_mib = 512`, in steps of 1 to 3 s. There are two machines with 32 virtual CPUs. The
 **quiet** one is an AMD EPYC of family 25, and is a new one for each series. The **busy** one is of family 26, about 1.5 times as fast, and ran builds and tests meanwhile.
+From the followers' executor on, the generator had `gateways = "grouped"` unless noted.
 
 ## Options
 
@@ -78,7 +79,7 @@ It had three causes. A trace of the overload controller's inputs every 25 ms sho
 3. In the other direction, an overload could stay at a third of the capacity. An agent that reads all its 21 connections in each poll needs 0.7 ms for the system calls at any rate, and reported that as a queue.
    It now reports only the excess over 1.5 ms. Before, 3 of 9 runs had such a second, and afterwards none of 3.
 
-The second in which an overload begins still has a p99 of 20 to 50 ms, because the buffer fills once.
+The second in which an overload begins still has a p99 of 20 to 70 ms, because the buffer fills once.
 
 ## Result
 
