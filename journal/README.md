@@ -32,6 +32,7 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 - [Where the commit's microseconds go](commit-latency.md)
 - [The median against a bare probe](latency-budget.md)
 - [The stalls that nothing hides](stall-exposure.md)
+- [What the slowest 0.01% wait for](slowest-requests.md)
 - [Naming the cause of a stall](flight-recorder.md)
 
 ## Consensus and availability
