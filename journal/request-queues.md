@@ -1,5 +1,7 @@
 # The order in which the sequencer reads its queues
 
+All runs of the new code had grouped gateways, whose sessions share datagrams, unless they are labelled as separate.
+
 ## Problem
 
 With [bundles](client-packets.md#bundles), the sequencer saturates before the workers. A load just above its capacity then had a p99 of 140 to 400 ms, and no overload
