@@ -4,7 +4,7 @@
 
 The other tests share the product's client, codecs and assumptions. This check was written by a model that wrote none
 of the product, from the requirements and docs/ only. The source was read only to find the cause of a failure. The promises
-are listed in docs/guarantees.md.
+are listed in docs/reference/guarantees.md.
 
 ## Method
 
@@ -19,6 +19,59 @@ are listed in docs/guarantees.md.
   load of at most 5,000 commands/s. `flatlog bench` verifies its replies at the peak.
 - **Durability** uses the `iomap_dio_complete` tracepoint. strace cannot see completions that are read from a ring.
 - **Allocations** are counted by hardware breakpoints on glibc's allocator, independently of the product's counter.
+
+## Version 0.4.0: the final code
+
+An independent model tester, which wrote none of the product, checked the code of d31109e0 on one heavily loaded host, with five voters.
+**No record had a lost command, a duplicate, a false refusal or a wrong answer.** Runs at six earlier commits, with 270 million more requests, had the same result.
+
+The earlier recorders managed a few thousand commands per second. A new one, outside this repository, records every request and completion of the C++ library
+at any rate. Its checker replays the log through a model, and compares each result and each read at its index.
+
+| Campaign | Faults | Requests |
+|---|---|---|
+| The peak: dedicated threads, TLS, 2,000 sessions, a median of 306,000 commands/s, emulated storage | 8 | 10,277,000 |
+| 64 pipelines at a median of 877,000/s, with the executor switching on and off, and fast handover | 8 | 19,544,307 |
+| A full card table at 140,000/s, relayed; 2,983,756 answers were `ids_full` | 28 | 5,734,201 |
+| Bundles with TLS, under random loss, without UDP, and without datagrams above 1,500 bytes | 22 | 2,006,461 |
+| An embedded state machine on `flatlog/table.h`, also beside nodes with two instances, with sites, TLS and fast handover; 10,509 reads of 64 KiB | 55 | 992,744 |
+| 24 power losses of one to five disks, on ext4 and XFS, with the ledger and the embedded state machine | 48 | 748,282 |
+| Two event servers and a consumer group, once with TLS and once with a full table: 483,743 events, and 25 power losses of the servers' disks | 46, and 29 of the servers | 419,150 |
+| Faults while nodes switch between 0.3.0 and this version, then a rolling upgrade and more faults; medians of 17,000 and 40,000/s | 40 | 3,271,177 |
+| `campaign.py` with the C library and the archiver, and with an upgrade | 60 | 228,318 |
+| **Total of one command** | **315** | **43,221,640** |
+
+Separate runs on the same code passed with the embedded state machine always on the executor (43 faults), and under AddressSanitizer. Two further campaigns last passed at
+ebe61e21: that state machine at 850,000/s, and one-way partitions through a software router. ThreadSanitizer reported nothing for the executor at 19d0a8a5.
+
+The promises checked are these rows of [the guarantees](../docs/reference/guarantees.md#promises): durability, one order, linearizability, at most once, send order, typed refusals,
+datagrams, client outcomes, ledger results, streams, repair, a log write error, no hot-path allocation, versions, log time, archive and upgrade. From the guides: events arrive at least once,
+in order, equal on both servers and equal to the replies; and a save sees one state. A disk must also return undamaged from a power loss.
+
+### The checks can fail
+
+| Seeded defect | Result |
+|---|---|
+| 24 corruptions of a record, 6 of the events, and 3 of the statuses | Each triggered its rule. |
+| 12 violations of the embedding rules | `check_state_machine` reported each. An untracked write also failed on real processes. |
+| A server without `RWF_DSYNC` | The replicas returned damaged from the first power loss, and the cluster stopped. |
+| `apply_unrecorded_message`, `skip_deduplication` | The reader's result check, and a `CHECK` of the server, failed the run. |
+| `read_without_quorum` | Only `campaign.py` found it. Its recorder also queries deposed leaders. |
+| `omit_before_image` | **Not found** in three runs. It affects only the sessions' results, so those rely on the simulator. |
+
+### Faults found
+
+- **The library refused a query of a session that had been idle for 205 ms,** in 45% of the trials at the longest request interval. Reading 62bbcbd7 showed it, and a9c93b67 fixed it.
+- **A group lost up to 1,598 events with librdkafka's `consume()`,** in 4 of 4 runs, and never with `poll()`. At a rebalance, the client's own position was beyond the last message that it had
+  returned, and it committed that. So the fault is the client's, and [the guide](../docs/guide/events.md#delivery) warns of it. librdkafka's mock broker did not reproduce it.
+- **`nemesis.py` repeated `admin checksum` until it passed,** which could have hidden a torn view. A difference now fails the run.
+- The documents still said that a submit sends at once, after an event loop had begun to space its batches.
+
+Not counted as faults: on the saturated host, the router campaign had outages of up to 10 s while the nodes logged repeated pauses or answered no status request. With CPU priority it had none in four runs.
+One run with a log of 8 MiB is void, because the recorder's reader fell behind the retained entries.
+
+Not checked: latency and the overload's bounds, page faults, separate hosts, wrong clocks, the Go and Java clients, long query results through other libraries than C++, and the history's HTTP API.
+The model of the new checker has no batches and accepts most `ids_full`; only `campaign.py` checks those. Backups and `recover` were recorded once, at 19d0a8a5.
 
 ## Version 0.4.0: upgrade, full logs, pipelines, cards and events
 
