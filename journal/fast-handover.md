@@ -160,3 +160,5 @@ The ranges overlap, and the medians of p99.99 were 11.1 ms for both without the 
 
 An attempt at a long quiet run met a host that stole 415 s in 240 s. It had five elections, of which the log's last lines show one as a handover, no miss, a p99.99 of 34 ms and a slowest request of 68 ms. Hot threads had 6 blocking
 switches, whose cause is not known. The default did not run beside it.
+A second attempt, of 360 s, lost 1,135 s. It had two elections, at least one of them a handover, 151,398 misses whose reasons were not kept, and a slowest request of 163 ms. So ten quiet minutes remain unmeasured, and on a host
+that turns noisy, needless handovers do occur.

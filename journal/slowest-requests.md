@@ -55,3 +55,13 @@ Of the median, 58 to 65 lie between the append and the commit, of which the writ
 and its acknowledgement for another. [More peer threads](commit-latency.md#the-stages) move that wait to the followers. A thread that only reads acknowledgements might save 5 to 7; it needs `PeerDatagramPath` split by direction, and was not built.
 
 With 8 spinning cores, p50 is within 4 of that with 10. After a pause, four workers need longer for the burst: the slowest 0.1% wait 33 to 53 before the append instead of 16 to 30, and 19 to 27 for their reply's send instead of 9 to 18.
+
+## The final build
+
+Three runs of 10 s of b8ea92a9, without variants, each followed by 4 s of the probe. None had a miss, an election, or an allocation, page fault or blocking switch on a hot thread.
+
+| Stolen, s | Client p50 / p99 / p99.99 | Commit p99.99 | Probe |
+|---|---|---|---|
+| 0.11 | 97 / 199 / 416 | 317 | 61 / 118 / 407 |
+| 0.27 | 97 / 192 / 811 | 528 | 70 / 511 / 4,401 |
+| 0.06 | 90 / 179 / 250 | 181 | 57 / 109 / 189 |
