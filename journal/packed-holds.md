@@ -128,3 +128,16 @@ the saves nor busy background CPUs provoked steal time. So saves add about 5 µs
 Whether 110 GB of guest memory provokes steal time is not known: this run used about 40.
 
 The change of leader was [probably a full log](bugs/overload/refusals-before-a-full-leader-transfers.md).
+
+## A billion holds with the final rules
+
+The ledger's rules and its snapshot changed after the first runs, so `measure_large_state.py` ran again with a billion holds and 100 million accounts. The replica was compact, and had the
+priority of the host's other work. Both runs verified all 1,083,010 samples, and had no allocation or page fault on the hot path.
+
+| Commit | Load average during the load | Fill, s | Idle save, s | Start, s | Commands per second | p50 / p99, ms | Save under load, s | Restart, s | Resident after the fill, load and restart, GB |
+|---|---|---|---|---|---|---|---|---|---|
+| 0c89dde7 | 87 to 91 | 506 | 162 | 29 | 260,145 | 8,668 / 15,023 | 158 | 53 | 32.9, 32.4, 31.8 |
+| ebe61e21 | 113 to 167 | 549 | 208 | 59 | 297,972 | 7.7 / 1,060 | 118 | 67 | 32.9, 32.3, 31.8 |
+
+The first run fell 9 s behind the offered 300,000/s. Its flight recorder attributed 10 of 13 stalls to pauses of the leader, which fits a host with three runnable threads per CPU. No run
+on a quiet host confirms that cause. The earlier rules had restarted in 62 s at this priority and in 41 s at a high one, and saved in 190 s.

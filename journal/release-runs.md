@@ -1,6 +1,8 @@
-# The runs behind the figures of 0.2.0
+# The runs behind the published figures
 
-Times are in µs, and a triple is the client's p50 / p99 / p99.99. [The last section](#the-medians-and-targets) has the method and the medians.
+[The runs of 0.4.0](#040-against-030-and-the-first-version) are at the end. The sections before them are those of 0.2.0.
+
+Times are in µs, and a triple is the client's p50 / p99 / p99.99. [One section](#the-medians-and-targets) has the method and the medians.
 Each table is one alternating series. The first used commit c6a72c3, which lacks only the benchmark's `session_storm` fault, and the others 64783f3.
 
 ## Peak, on the quiet machine
@@ -159,3 +161,100 @@ The causes of these misses:
 - **Handshakes** of both ends share three CPUs here. 5,000 TLS reconnects/s need about 5.5, and waited for seconds in one run.
 - **A burst** takes the generator over 300 µs to send on loopback.
 - **Capacity** is bound by the [leader's sequencer](capacity.md), at 450 ns per command.
+
+## 0.4.0 against 0.3.0 and the first version
+
+Each version ran its own `flatlog bench --json` on one 32-vCPU machine, with the workload files of 0.4.0 and `warmup_s = 2`. `peak.toml` ran for 10 s on `emulated` and 6 s on `disk`. The rows are in the order
+of each case's runs. Stolen time is from `/proc/stat`, and includes a run's setup. A surge's percentiles include the refusals.
+
+### With grouped gateways
+
+Commit daebf06c let the sessions of a gateway group share datagrams by default, which the older versions cannot do. **So the same file was an easier load for it**, and d31109e0 made separate gateways the default again.
+Add `gateways = "grouped"` to repeat its runs. `failover.toml` ran for 24 s, so the wiped follower finished its rebuild without load.
+
+All runs were verified, and had no allocation, page fault or blocking switch on a hot thread. Only the surge had misses, and only the two leader faults caused elections.
+
+| Round | Version | Stolen, s | Peak on `emulated`: p50 / p99 / p99.9 / p99.99 / maximum | Commit p99.99 |
+|---|---|---|---|---|
+| 1 | daebf06c | 0.47 | 99 / 189 / 243 / 631 / 1,751 | 487 |
+| 1 | 0.3.0 | 0.59 | 122 / 222 / 268 / 412 / 2,942 | 276 |
+| 1 | 4891e73 | 1.07 | 139 / 324 / 10,158 / 36,700 / 41,750 | 239 |
+| 2 | 0.3.0 | 0.05 | 107 / 192 / 224 / 255 / 1,433 | 190 |
+| 2 | 4891e73 | 0.05 | 122 / 247 / 864 / 3,146 / 4,677 | 223 |
+| 2 | daebf06c | 0.04 | 99 / 188 / 247 / 432 / 754 | 346 |
+| 3 | 4891e73 | 0.05 | 122 / 261 / 578 / 1,647 / 3,274 | 291 |
+| 3 | daebf06c | 0.04 | 90 / 181 / 242 / 299 / 610 | 202 |
+| 3 | 0.3.0 | 0.05 | 110 / 216 / 268 / 305 / 632 | 227 |
+
+| Round | Version | Stolen, s | Peak on `disk`: p50 / p99 / p99.9 / p99.99 / maximum | Commit p99.99 |
+|---|---|---|---|---|
+| 1 | daebf06c | 1.57 | 700 / 2,933 / 4,424 / 5,571 / 6,088 | 5,145 |
+| 1 | 0.3.0 | 1.52 | 737 / 4,915 / 8,126 / 9,437 / 9,906 | 8,978 |
+| 1 | 4891e73 | 0.50 | 643 / 4,162 / 7,307 / 9,044 / 9,400 | 8,389 |
+| 2 | 0.3.0 | 0.07 | 594 / 983 / 1,540 / 2,851 / 3,267 | 2,572 |
+| 2 | 4891e73 | 0.02 | 594 / 1,688 / 4,653 / 5,734 / 6,137 | 5,472 |
+| 2 | daebf06c | 0.04 | 594 / 1,204 / 1,696 / 2,458 / 2,762 | 2,326 |
+| 3 | 4891e73 | 0.05 | 590 / 1,974 / 5,276 / 7,635 / 8,030 | 7,242 |
+| 3 | daebf06c | 0.03 | 647 / 1,221 / 1,663 / 2,867 / 3,210 | 2,687 |
+| 3 | 0.3.0 | 0.06 | 578 / 1,245 / 2,425 / 4,391 / 4,706 | 4,047 |
+
+| Round | Version | Stolen, s | Surge at 1,000,000/s: p50 / p99; misses | At 3,000,000/s | Committed per second there | The next second | The last 4 s |
+|---|---|---|---|---|---|---|---|
+| 1 | daebf06c | 1.52 | 401 / 578; 0 | 1,262 / 5,079; 5,451,927 | 1,637,000 | 116 / 229; 191 | 100 / 203; 0 |
+| 1 | 0.3.0 | 0.64 | 4,981 / 283,116; 42,232 | 17,170 / 155,189; 4,240,727 | 1,936,000 | 173 / 7,733; 548 | 131 / 238; 0 |
+| 1 | 4891e73 | 0.64 | 5,374 / 15,139; 0 | 383,779 / 1,870,660; 6,189,606 | 1,090,000 | 1,719,665 / 5,905,580; 12,622 | 354,419 / 4,966,056; 0 |
+| 2 | 0.3.0 | 0.05 | 2,392 / 111,673; 0 | 15,139 / 130,023; 3,278,284 | 2,178,000 | 128 / 4,030; 342 | 114 / 204; 0 |
+| 2 | 4891e73 | 0.21 | 3,441 / 7,864; 0 | 61,604 / 721,420; 7,004,552 | 1,150,000 | 20,316 / 662,700; 1,001 | 118 / 243; 0 |
+| 2 | daebf06c | 0.06 | 199 / 367; 0 | 1,540 / 5,538; 2,429,939 | 2,392,000 | 93 / 180; 26 | 84 / 158; 0 |
+| 3 | 4891e73 | 0.23 | 2,408 / 6,619; 0 | 50,332 / 371,196; 5,622,978 | 1,534,000 | 182 / 281,018; 622 | 122 / 270; 0 |
+| 3 | daebf06c | 0.11 | 216 / 498; 0 | 1,565 / 6,947; 3,484,587 | 2,128,000 | 93 / 190; 174 | 86 / 167; 0 |
+| 3 | 0.3.0 | 0.06 | 4,588 / 465,568; 294,157 | 13,632 / 37,487; 5,792,023 | 1,548,000 | 153 / 15,794; 816 | 118 / 212; 0 |
+
+| Round | Version | Stolen, s | Leader killed: slowest request / commit gap / recovery, ms | Leader cut off | Follower wiped |
+|---|---|---|---|---|---|
+| 1 | daebf06c | 0.38 | 3.3 / 2.0 / 1,436 | 59.7 / 52.0 / 860 | 0.8 / 0.6 / 13,563 |
+| 1 | 0.3.0 | 0.10 | 15.5 / 3.0 / 2,504 | 85.9 / 57.7 / 862 | 0.8 / 0.5 / 14,250 |
+| 1 | 4891e73 | 0.07 | 128.3 / 112.0 / 1,352 | 149.3 / 124.3 / 818 | 4.3 / 0.1 / 3,269 |
+| 2 | 0.3.0 | 0.11 | 5.0 / 2.4 / 2,706 | 85.4 / 58.3 / 861 | 0.5 / 0.2 / 12,096 |
+| 2 | 4891e73 | 0.08 | 130.6 / 114.7 / 1,208 | 133.9 / 113.8 / 851 | 2.5 / 0.4 / 3,745 |
+| 2 | daebf06c | 0.10 | 4.0 / 2.8 / 1,295 | 59.8 / 52.7 / 866 | 0.4 / 0.1 / 13,984 |
+| 3 | 4891e73 | 0.17 | 122.5 / 104.5 / 1,266 | 165.7 / 136.7 / 826 | 3.4 / 0.1 / 3,323 |
+| 3 | daebf06c | 0.12 | 3.4 / 2.1 / 1,395 | 56.8 / 51.4 / 862 | 0.4 / 0.2 / 15,428 |
+| 3 | 0.3.0 | 0.11 | 5.0 / 2.3 / 2,791 | 72.5 / 57.8 / 872 | 0.5 / 0.1 / 13,643 |
+
+The first version rebuilt the wiped follower four times as fast as the later ones, with a slowest request of 2.5 to 4.3 ms instead of 0.4 to 0.8. The cause was not traced.
+
+One pair of `thread-stalls.toml` with 10 s of stalls followed, with 0.04 and 0.03 s stolen. daebf06c had 114 / 204 / 1,516 / 2,458 at p50 / p99 / p99.9 / p99.99, and 0.3.0 had 106 / 192 / 655 / 2,277.
+That p99.9 is above the 444 to 1,221 of the [three longer runs](../docs/reference/performance.md#peak). The series' time limit ended it before the other two pairs.
+
+### Earlier commits
+
+In three alternating runs of c5fdde7d, the host became quieter and 0.3.0 ran first in each pair, so the tails favor c5fdde7d. The hypervisor stole 19 to 50, 1.4 to 4.2 and 0.3 to 1.2 s per run
+in the rounds of 0.3.0, and 9 to 16, 1.2 to 2.6 and 0.1 s in the others. The kills are those of `fault-leader-kill.toml`.
+
+| Client latency: median (range) | 0.3.0 | 0.4.0 (c5fdde7d) |
+|---|---|---|
+| Peak, p50 | 132 (132 to 141) | 102 (102 to 111) |
+| Peak, p99 | 243 (236 to 2,933) | 206 (195 to 249) |
+| Peak, p99.99 | 3,015 (1,614 to 17,433) | 561 (287 to 1,204) |
+| Peak, commit p99.99 | 2,638 (1,130 to 15,401) | 406 (190 to 946) |
+| On `disk`, p50 | 700 (664 to 4,227) | 692 (590 to 1,057) |
+| On `disk`, p99 | 4,456 (3,670 to 35,652) | 3,523 (1,286 to 5,046) |
+| On `disk`, p99.99 | 8,978 (6,324 to 64,225) | 7,274 (3,162 to 9,568) |
+| Leader kill, slowest request in ms, of six kills | 12.9 (5.6 to 66.9) | 5.0 (3.6 to 10.4) |
+| Thread stalls of 2 ms, p99 | 249 (249 to 1,073) | 209 (194 to 278) |
+| Thread stalls of 2 ms, p99.9 | 1,450 (999 to 3,228) | 1,950 (1,851 to 2,146) |
+
+The ranges on `disk` and for the kills overlap, so these runs show no difference there. **With thread stalls, 0.4.0 has the higher p99.9** in the two quieter
+rounds. `sequencer_pause_us` was still off by default.
+
+These cases were last compared on an earlier commit, with three alternating runs of 4 to 8 s over 300,000 accounts. A bare majority has two followers cut off for 3 s of 4.
+
+| Client latency: median (range) | 0.3.0 | 6043da6a |
+|---|---|---|
+| With TLS, p50 | 121 (110 to 128) | 101 (99 to 101) |
+| With TLS, p99 | 234 (212 to 236) | 200 (192 to 208) |
+| Bare majority, p99 | 242 (234 to 245) | 203 (202 to 226) |
+| Bare majority with 1% packet loss, p99 | 9,503 (1,401 to 41,419) | 3,670 (537 to 6,783) |
+
+The ranges with packet loss overlap.
