@@ -167,6 +167,51 @@ The causes of these misses:
 Each version ran its own `flatlog bench --json` on one 32-vCPU machine, with the workload files of 0.4.0 and `warmup_s = 2`. `peak.toml` ran for 10 s on `emulated` and 6 s on `disk`. The rows are in the order
 of each case's runs. Stolen time is from `/proc/stat`, and includes a run's setup. A surge's percentiles include the refusals.
 
+### With separate gateways
+
+These are the published figures. `failover.toml` ran for 16 s without its wipe. All runs were verified and had no hot-path allocation. Only the surge had misses, and only the two leader faults caused elections.
+
+| Round | Version | Stolen, s | Peak on `emulated`: p50 / p99 / p99.9 / p99.99 / maximum | Commit p99.99 |
+|---|---|---|---|---|
+| 1 | d31109e0 | 0.14 | 97 / 216 / 340 / 963 / 1,810 | 549 |
+| 1 | 0.3.0 | 0.44 | 123 / 241 / 311 / 399 / 1,472 | 266 |
+| 2 | 0.3.0 | 0.04 | 113 / 212 / 287 / 672 / 1,264 | 500 |
+| 2 | d31109e0 | 0.09 | 96 / 182 / 236 / 582 / 902 | 434 |
+| 3 | d31109e0 | 0.04 | 84 / 168 / 200 / 254 / 581 | 190 |
+| 3 | 0.3.0 | 0.03 | 104 / 199 / 232 / 287 / 550 | 211 |
+
+| Round | Version | Stolen, s | Peak on `disk`: p50 / p99 / p99.9 / p99.99 / maximum | Commit p99.99 |
+|---|---|---|---|---|
+| 1 | d31109e0 | 0.64 | 660 / 1,974 / 3,818 / 5,079 / 5,656 | 4,653 |
+| 1 | 0.3.0 | 0.38 | 610 / 1,794 / 3,834 / 5,898 / 11,897 | 5,669 |
+| 2 | 0.3.0 | 0.11 | 627 / 1,499 / 2,982 / 3,801 / 4,405 | 3,555 |
+| 2 | d31109e0 | 0.08 | 664 / 1,221 / 1,770 / 4,014 / 4,651 | 3,719 |
+| 3 | d31109e0 | 0.02 | 541 / 1,008 / 1,270 / 1,548 / 15,272 | 1,425 |
+| 3 | 0.3.0 | 0.03 | 594 / 1,114 / 1,810 / 2,671 / 3,522 | 2,376 |
+
+| Round | Version | Stolen, s | Surge at 1,000,000/s: p50 / p99; misses | At 3,000,000/s | Committed per second there | The next second | The last 4 s |
+|---|---|---|---|---|---|---|---|
+| 1 | d31109e0 | 0.23 | 532 / 1,335; 0 | 6,160 / 52,953; 4,111,199 | 1,968,000 | 123 / 340; 314 | 96 / 182; 0 |
+| 1 | 0.3.0 | 0.25 | 3,064 / 111,149; 0 | 17,695 / 127,402; 4,417,126 | 1,889,000 | 159 / 7,307; 697 | 131 / 238; 0 |
+| 2 | 0.3.0 | 0.30 | 7,111 / 645,923; 357,204 | 15,204 / 39,322; 5,194,052 | 1,699,000 | 176 / 7,602; 1,112 | 138 / 258; 0 |
+| 2 | d31109e0 | 0.16 | 635 / 1,057; 0 | 7,471 / 48,759; 3,729,643 | 2,061,000 | 101 / 713; 592 | 94 / 185; 0 |
+| 3 | d31109e0 | 0.07 | 532 / 913; 0 | 4,030 / 14,877; 4,859,932 | 1,783,000 | 118 / 229; 299 | 97 / 192; 0 |
+| 3 | 0.3.0 | 0.10 | 3,097 / 103,809; 0 | 16,384 / 173,015; 4,586,695 | 1,847,000 | 173 / 7,963; 975 | 132 / 246; 0 |
+
+| Round | Version | Stolen, s | Leader killed: slowest request / commit gap / recovery, ms | Leader cut off |
+|---|---|---|---|---|
+| 1 | d31109e0 | 0.12 | 3.5 / 1.9 / 1,347 | 59.1 / 54.1 / 873 |
+| 1 | 0.3.0 | 0.08 | 4.9 / 2.4 / 1,482 | 79.9 / 57.9 / 859 |
+| 2 | 0.3.0 | 0.14 | 6.4 / 3.9 / 1,541 | 83.0 / 57.2 / 885 |
+| 2 | d31109e0 | 0.05 | 3.8 / 2.0 / 1,163 | 59.3 / 54.7 / 881 |
+| 3 | d31109e0 | 0.09 | 3.7 / 2.1 / 1,278 | 60.5 / 53.9 / 883 |
+| 3 | 0.3.0 | 0.09 | 6.7 / 3.0 / 1,287 | 84.8 / 59.1 / 863 |
+
+The first run of d31109e0 at the peak counted 59 page faults and 59 blocking switches on hot threads, and no other run counted any. It was the machine's first run after the build. The cause was not traced,
+and the first run of the series below had none.
+
+Over both series, 0.4.0 had the lower p50 in all six pairs at the peak, and the higher p99.99 in three. Its median p99.99 was higher in both series, and that was not traced either.
+
 ### With grouped gateways
 
 Commit daebf06c let the sessions of a gateway group share datagrams by default, which the older versions cannot do. **So the same file was an easier load for it**, and d31109e0 made separate gateways the default again.
