@@ -120,7 +120,7 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 - [The simulator's recovery checks were looser than in 0.2.0](simulator-recovery-checks.md)
 - [The benchmark's generator and verifier](benchmark-design.md)
 - [Large state, storms and failures on the datagram path](production-runs.md)
-- [The runs behind the figures of 0.2.0](release-runs.md)
+- [The runs behind the published figures](release-runs.md)
 - [Independent check](independent-check.md)
 - [Independent review](independent-review.md)
 - [Review against the dependencies and the manual](review.md)
