@@ -62,16 +62,17 @@ def test_audit_continues_a_listing_and_its_own_position(start_cluster):
     indexes = send_deposits(cluster, 3)
     *_, total = list_ledger(cluster.config_path, indexes[0], executable=EXECUTABLE)
 
-    def read_entry(index, previous_checksum):
-        with AuditSubscription(cluster.config_path, index, index, executable=EXECUTABLE,
+    # The leader's own entries may lie between two deposits, and have no event.
+    def read_deposit(first_index, deposit_index, previous_checksum):
+        with AuditSubscription(cluster.config_path, first_index, deposit_index, executable=EXECUTABLE,
                                previous_checksum=previous_checksum) as subscription:
-            assert [event.log_index for event in subscription.read_events()] == [index]
+            assert [event.log_index for event in subscription.read_events()] == [deposit_index]
             return subscription.next_index, subscription.previous_checksum
 
-    next_index, checksum = read_entry(total.log_index + 1, total.checksum)
-    read_entry(next_index, checksum)
+    next_index, checksum = read_deposit(total.log_index + 1, indexes[1], total.checksum)
+    read_deposit(next_index, indexes[2], checksum)
     with pytest.raises(ChecksumError):
-        read_entry(next_index, checksum ^ 1)
+        read_deposit(next_index, indexes[2], checksum ^ 1)
 
 
 def test_position_has_its_checksum_in_the_middle_of_a_batch(start_cluster):
