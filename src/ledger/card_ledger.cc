@@ -1,4 +1,4 @@
-// The queries, timers and snapshots of version 3.
+// The queries, timers and snapshots of the card commands.
 #include "ledger/card_ledger.h"
 
 #include "base/bytes.h"

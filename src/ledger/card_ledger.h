@@ -19,14 +19,16 @@ using ExpiryObserver = std::function<void(const Expiry&)>;
 
 namespace card {
 
-// The part of the ledger that version 3 adds. The commands are in card_rules.cc, and the queries, timers and snapshots
-// in card_ledger.cc. Stored logs are replayed through both, so any change of a result needs a new version.
+// The part of the ledger that versions 3 and 4 add. The commands are in card_rules.cc, and the queries, timers and
+// snapshots in card_ledger.cc. Stored logs are replayed through both, so any change of a result needs a new version.
 class CardLedger {
  public:
   // All references must outlive the instance. `now_ns` is the log time of the present entry.
-  CardLedger(const Settings& local_settings, TableSet& tables, const Settings& settings, const Nanoseconds& now_ns,
-             AccountTable& accounts, HoldTable& version_2_holds, const ExpiryObserver& expiry_observer)
+  CardLedger(const Settings& local_settings, TableSet& tables, const Settings& settings,
+             const StateMachineVersion& version, const Nanoseconds& now_ns, AccountTable& accounts,
+             HoldTable& version_2_holds, const ExpiryObserver& expiry_observer)
       : settings_(settings),
+        version_(version),
         now_ns_(now_ns),
         accounts_(accounts),
         version_2_holds_(version_2_holds),
@@ -180,6 +182,7 @@ class CardLedger {
   }
 
   const Settings& settings_;
+  const StateMachineVersion& version_;
   const Nanoseconds& now_ns_;
   AccountTable& accounts_;
   HoldTable& version_2_holds_;

@@ -164,7 +164,8 @@ CardLedger::Decision CardLedger::apply_batch_row(Message& message) {
   Amount& sum = effect.code == kOk ? batch.applied_sum : batch.declined_sum;
   sum = add_saturated(sum, request.amount);
   batch.tag += effect.code == kOk ? 0 : 1;
-  batch.deadline_s = std::max(batch.deadline_s, make_deadline_s(request.origin_time_s * kSecond, kBatchRetentionS + 1));
+  const std::uint64_t retention_s = std::max(kBatchRetentionS, version_ >= 4 ? request.timeout_s : 0);
+  batch.deadline_s = std::max(batch.deadline_s, make_deadline_s(request.origin_time_s * kSecond, retention_s + 1));
   table_.store_timed_row(table_.find_row(key), batch);  // Closing the hold may have moved the batch.
   return {.code = effect.code, .applied_amount = effect.applied_amount, .original_index = message.index};
 }

@@ -66,7 +66,8 @@ Ledger::Ledger(const StateMachineSettings& local_settings, ExpiryObserver expiry
       accounts_(Settings(local_settings).max_accounts, get_tables()),
       holds_(Settings(local_settings).hold_capacities, get_tables()),
       expiry_observer_(std::move(expiry_observer)),
-      cards_(Settings(local_settings), get_tables(), settings_, now_ns_, accounts_, holds_, expiry_observer_) {
+      cards_(Settings(local_settings), get_tables(), settings_, version_, now_ns_, accounts_, holds_,
+             expiry_observer_) {
   get_tables().add_value(version_);
   get_tables().add_value(now_ns_);
   get_tables().add_value(last_hold_start_ns_);

@@ -14,11 +14,11 @@
 
 namespace flatlog::ledger {
 
-// The commands of versions 1 and 2 are in ledger_rules.cc, and those of version 3 in CardLedger. The settings,
+// The commands of versions 1 and 2 are in ledger_rules.cc, and those of versions 3 and 4 in CardLedger. The settings,
 // snapshots and factory are in ledger.cc.
 class Ledger : public TableStateMachine {
  public:
-  static constexpr StateMachineVersion kMaxVersion = 3;
+  static constexpr StateMachineVersion kMaxVersion = 4;
 
   // `expiry_observer` may be empty.
   Ledger(const StateMachineSettings& local_settings, ExpiryObserver expiry_observer, std::pmr::memory_resource& memory);

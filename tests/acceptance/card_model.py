@@ -336,7 +336,9 @@ class CardModel(LedgerModel):
         else:
             batch.declined_count += 1
             batch.declined_sum = min(batch.declined_sum + row.amount, MAX_U64)
-        batch.deadline_s = min(max(batch.deadline_s, row.origin_time_s + BATCH_RETENTION_S + 1), MAX_U32)
+        has_timeout = self.version >= 4 and row.operation != CardOperation.POST
+        lifetime_s = max(BATCH_RETENTION_S, row.argument * has_timeout)
+        batch.deadline_s = min(max(batch.deadline_s, row.origin_time_s + lifetime_s + 1), MAX_U32)
         self.batches[batch.key] = batch
         self._schedule_record(batch)
         return Decision(evaluation.code, evaluation.applied_amount, log_index)

@@ -81,7 +81,7 @@ class Benchmark {
                                   {"id_retention_s", options.retention_s}},
                                  arena_);
     arena_.commit_memory();
-    machine_->apply_version(3);
+    machine_->apply_version(get_ledger_type().max_version);
     machine_->apply_settings(machine_->get_local_settings());
   }
 

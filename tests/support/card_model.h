@@ -133,6 +133,7 @@ class CardModel {
     return find_partition(ranks_.at(request.account_id), request.hold_id);
   }
 
+  StateMachineVersion version = get_ledger_type().max_version;
   // How often each rule of the packed rows and the reserves was applied.
   std::map<std::string, std::size_t> rule_counts;
 
@@ -312,7 +313,8 @@ class CardModel {
     if (result.original_index == 0) return result;
     if (is_new) timed_.push_back({.is_batch = true, .id = make_row_id(request.id, 0)});
     Timed& record = *find_batch(request.id);
-    record.deadline_s = std::max(record.deadline_s, request.origin_time_s + kBatchRetentionS + 1);
+    const std::uint64_t lifetime_s = version >= 4 ? std::max(request.timeout_s, kBatchRetentionS) : kBatchRetentionS;
+    record.deadline_s = std::max(record.deadline_s, round_up_to_s(request.origin_time_s * kSecond, lifetime_s + 1));
     record.batch.next_row = next_row + 1;
     ++(result.code == kOk ? record.batch.applied_count : record.batch.declined_count);
     Amount& sum = result.code == kOk ? record.batch.applied_sum : record.batch.declined_sum;

@@ -28,7 +28,7 @@ class CardVerifierTest : public testing::Test {
                                           {"max_packed_holds", kMaxPackedHolds},
                                           {"id_retention_s", kRetentionS}},
                                          arena_)) {
-    ledger_->apply_version(3);
+    ledger_->apply_version(get_ledger_type().max_version);
     ledger_->apply_settings(ledger_->get_local_settings());
     for (std::uint64_t index = 0; index < workload_.account_count; ++index) {
       execute_request(factory_.make_deposit(index));

@@ -17,7 +17,7 @@ inline std::ostream& operator<<(std::ostream& stream, const Result& result) {
 
 class TestCardLedger : public TestLedger {
  public:
-  explicit TestCardLedger(StateMachineOptions options = {}, StateMachineVersion version = 3,
+  explicit TestCardLedger(StateMachineOptions options = {}, StateMachineVersion version = get_ledger_type().max_version,
                           const StateMachineType& type = get_ledger_type())
       : TestLedger(add_small_capacities(std::move(options)), version, type) {}
 
