@@ -1,7 +1,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/check.h"
 #include "client/event_loop.h"
 #include "client/leader_tracker.h"
 #include "client/timer_heap.h"
@@ -58,7 +57,7 @@ Completion BlockingClient::execute_request(SubmitMethod submit, Bytes payload, N
   const Nanoseconds remaining_ns = deadline_ns - read_monotonic_ns();
   if (remaining_ns <= 0) return {.status = Status::kNotLeader};
   const SubmitResult submitted = (*loop_.*submit)(session_, payload, {.timeout_ns = remaining_ns});
-  CHECK(submitted.is_accepted());  // The pool and the window are empty.
+  if (!submitted.is_accepted()) return {.status = submitted.status, .reason = submitted.reason};
   return loop_->poll(kNoDeadline).front();
 }
 
