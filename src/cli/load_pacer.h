@@ -32,26 +32,29 @@ class LoadPacer {
       interval_start_ns_ = now_ns;
       other_entry_count_.reset();
     } else if (other_entry_count_ && now_ns - interval_start_ns_ >= kIntervalNs) {
-      is_shared_ =
-          *other_entry_count_ > static_cast<std::uint64_t>((now_ns - interval_start_ns_) / kIdleEntryIntervalNs);
+      const Nanoseconds interval_ns = now_ns - interval_start_ns_;
+      const bool is_idle = *other_entry_count_ <= static_cast<std::uint64_t>(interval_ns / kIdleEntryIntervalNs);
+      // A longer interval was a stall, in which the other clients could not append either.
+      idle_duration_ns_ = is_idle ? idle_duration_ns_ + kIntervalNs : 0;
       interval_start_ns_ = now_ns;
       other_entry_count_.reset();
     }
-    if (!is_shared_) return std::numeric_limits<std::uint32_t>::max();
+    if (!is_shared()) return std::numeric_limits<std::uint32_t>::max();
     send_time_ns_ = std::max(send_time_ns_, now_ns - std::max(kMaxBurstNs, row_interval_ns_));
     const Nanoseconds row_count = (now_ns - send_time_ns_) / row_interval_ns_;
     send_time_ns_ += row_count * row_interval_ns_;
     return row_count;
   }
 
-  [[nodiscard]] bool is_shared() const { return is_shared_; }
+  [[nodiscard]] bool is_shared() const { return idle_duration_ns_ < kMinIdleDurationNs; }
 
  private:
   static constexpr Nanoseconds kIntervalNs = 50 * kMillisecond;
   static constexpr Nanoseconds kIdleEntryIntervalNs = kMillisecond;  // Fewer entries of others count as none.
+  static constexpr Nanoseconds kMinIdleDurationNs = kSecond;         // A shorter pause may lie between two bursts.
 
   Nanoseconds row_interval_ns_;
-  bool is_shared_ = true;
+  Nanoseconds idle_duration_ns_ = 0;
   Index last_index_ = 0;
   std::optional<std::uint64_t> other_entry_count_;  // Unset while this interval has no row, and so no evidence.
   Nanoseconds interval_start_ns_ = 0;
