@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(flatlog VERSION 0.4.0 LANGUAGES CXX)
+project(flatlog VERSION 0.5.0 LANGUAGES CXX)
 
 include(CMakeDependentOption)
 option(FLATLOG_BUILD_SERVER "Build the server and the executable, not only the client libraries" ON)
