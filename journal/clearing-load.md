@@ -5,6 +5,8 @@ hash of the bytes books a copy with other line endings again. The goal was 10 mi
 
 ## Identity of a file
 
+This is the design of 0.4.0. [The sender's name has replaced it](bugs/ledger/clearing-file-identity.md).
+
 | Option | Result |
 |---|---|
 | The bytes, or the file's name | Every re-saved or renamed copy is booked again. |

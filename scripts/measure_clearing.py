@@ -68,7 +68,7 @@ class Cluster:
 
     def measure_idle_load(self) -> None:
         path = create_clearing_file(self.options.directory, self.options.rows)
-        load_command = self.make_command("ledger", "load", path)
+        load_command = self.make_command("ledger", "load", path, "--batch-name=idle")
         for name, command in (("check", [*load_command, "--check"]), ("load", load_command)):
             start_s = time.monotonic()
             load = subprocess.run(command, check=True, capture_output=True)
@@ -100,7 +100,7 @@ class Cluster:
             time.sleep(0.05)
         cpus = tomllib.loads(self.config_path.read_text()).get("background_cpus")
         command = ["taskset", "-c", ",".join(map(str, cpus))] if cpus else []
-        command += self.make_command("ledger", "load", path, *self.options.load_option)
+        command += self.make_command("ledger", "load", path, "--batch-name=shared", *self.options.load_option)
         load = subprocess.run(command, check=True, capture_output=True, text=True)
         booked_counts = [int(count) for count in re.findall(r"Booked (\d+)", load.stderr)]
         print(f"rows_per_s={(booked_counts[3] - booked_counts[1]) // 2}", end=" ")

@@ -1,23 +1,24 @@
 #!/bin/bash
-# Builds the previous release from this repository's history, and checks rolling upgrades from it under load.
+# Builds the two previous releases from this repository's history, and checks rolling upgrades from them under load.
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
-previous_commit=3ab0515c9883740c472c612be96d9f79090364ae # 0.3.0
-source_directory=build/release_$previous_commit
+# Builds commit $1, and runs the tests of file $2 and the upgrade campaign with it.
+test_upgrade_from() {
+  local source_directory=build/release_$1
+  git cat-file -e "$1" || skip_test "this checkout lacks commit $1; use a complete clone"
+  mkdir -p "$source_directory"
+  git archive "$1" | tar --extract --directory="$source_directory"
+  cmake -S "$source_directory" --preset release -DFLATLOG_BUILD_TESTS=OFF --log-level=WARNING > /dev/null
+  nice -n 19 cmake --build "$source_directory/build/release" --target flatlog --parallel "$(get_job_count)"
+
+  FLATLOG_PREVIOUS_EXECUTABLE=$source_directory/build/release/flatlog /usr/bin/python3 -m pytest -q "$2"
+  # The second run uses TLS.
+  /usr/bin/python3 tests/acceptance/campaign.py --previous-executable="$source_directory/build/release/flatlog" \
+    --directory=build --runs=2 --fault-count=5 --rate=1000
+}
 
 install_test_packages
-git cat-file -e $previous_commit || skip_test "this checkout lacks commit $previous_commit; use a complete clone"
 build_preset release
-
-mkdir -p $source_directory
-git archive $previous_commit | tar --extract --directory=$source_directory
-cmake -S $source_directory --preset release -DFLATLOG_BUILD_TESTS=OFF --log-level=WARNING > /dev/null
-nice -n 19 cmake --build $source_directory/build/release --target flatlog --parallel "$(get_job_count)"
-
-FLATLOG_PREVIOUS_EXECUTABLE=$source_directory/build/release/flatlog \
-  /usr/bin/python3 -m pytest -q tests/acceptance/test_mixed_versions.py
-
-# The second run uses TLS.
-/usr/bin/python3 tests/acceptance/campaign.py --previous-executable=$source_directory/build/release/flatlog \
-  --directory=build --runs=2 --fault-count=5 --rate=1000
+test_upgrade_from d7442e4885da537fcbb8be23997ac955469ce10e tests/acceptance/test_clearing_upgrade.py # 0.4.0
+test_upgrade_from 3ab0515c9883740c472c612be96d9f79090364ae tests/acceptance/test_mixed_versions.py   # 0.3.0

@@ -1,6 +1,7 @@
 #include "cli/batch_loader.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "base/bytes.h"
 #include "base/check.h"
@@ -19,6 +20,25 @@ constexpr Nanoseconds kPollTimeoutNs = 100 * kMillisecond;
 constexpr Nanoseconds kBackoffNs = 5 * kMillisecond;
 constexpr std::uint64_t kMinInFlightCount = 16;
 
+// The claim of a name has the file's digest above the day of its first load.
+constexpr unsigned kDayBits = 16;
+constexpr std::uint32_t kSecondsPerDay = 24 * 60 * 60;
+
+constexpr const char* kNoNameMessage =
+    "nothing was booked, because a new load needs --batch-name. Pass the sender's id of the file, such as its date and "
+    "sequence number";
+constexpr const char* kNameConflictMessage =
+    "nothing was booked, because this --batch-name belongs to a file with other content. If this is a copy that was "
+    "sorted, edited, cut, extended or saved in another encoding, load the original, and put only the corrections into "
+    "a file of their own. If it is another file, pass its own name";
+constexpr const char* kRepeatedRowsMessage =
+    "nothing was booked, because a file with these rows was loaded before under another --batch-name, or without one. "
+    "To continue that load, repeat its command. Only if the rows must be booked once more, as a daily fee or rows that "
+    "were all declined, pass --skip-check earlier-load";
+constexpr const char* kExpiredBatchMessage =
+    "nothing was booked, because a file with this --batch-name and content was loaded before, and its batch has "
+    "expired, which takes 400 days";
+
 // The ledger applies only a batch's next row. So after any refusal or unknown outcome, the loader waits for the rows in
 // flight, reads the next row from the cluster, and continues there.
 class BatchLoader {
@@ -34,13 +54,13 @@ class BatchLoader {
   }
 
   BatchLoadResult load_rows() {
-    card::BatchResult batch = read_batch(file_.batch_id);
+    card::BatchResult batch = read_batch(file_.ids.batch_id);
     const std::uint64_t earlier_row_count = batch.next_row - 1U;
-    if (earlier_row_count == 0) claim_similarity_ids();
+    claim_file(earlier_row_count != 0);
     while (batch.next_row <= file_.rows.size()) {
       record_booked_row(batch.next_row - 1);
       send_rows(batch.next_row);
-      batch = read_batch(file_.batch_id);
+      batch = read_batch(file_.ids.batch_id);
     }
     return {earlier_row_count, batch};
   }
@@ -110,45 +130,75 @@ class BatchLoader {
     return batch;
   }
 
-  // Each similarity id names a batch of one row, which lowers a hold that does not exist and so changes nothing. Its
-  // amount stays in the batch's sums, and tells which file claimed the id first.
-  void claim_similarity_ids() {
-    const ledger::Amount fingerprint = file_.batch_id.high >> 1;
-    const auto is_unclaimed = [&](card::Id id) {
-      const card::BatchResult claim = read_batch(id);
-      if (claim.next_row == 1 || claim.applied_sum + claim.declined_sum == fingerprint) return claim.next_row == 1;
-      throw SimilarFileError(
-          "nothing was booked, because another file with the same accounts and amounts, in all rows or in the first "
-          "ones, was loaded before. If this is a copy that was sorted, edited, cut or extended, load the original, and "
-          "put further rows into a new file. If all its rows are new, pass --batch-name with a unique name");
+  // A claim is a batch of one row, which lowers a hold that does not exist and so changes nothing. Its amount stays in
+  // the batch's sums.
+  std::optional<ledger::Amount> read_claim(card::Id id) {
+    const card::BatchResult claim = read_batch(id);
+    return claim.next_row == 1 ? std::nullopt : std::optional(claim.applied_sum + claim.declined_sum);
+  }
+
+  // Returns the value of the first claim of `id`, which is `value` unless another load was earlier.
+  ledger::Amount write_claim(card::Id id, ledger::Amount value) {
+    for (;;) {
+      if (const std::optional<ledger::Amount> claim = read_claim(id)) return *claim;
+      execute_request<card::Result>({.operation = card::Operation::kAdjust,
+                                     .flags = card::kBatch,
+                                     .id = card::make_row_id(id, 1),
+                                     .origin_time_s = options_.origin_time_s,
+                                     .account_id = file_.rows.front().account_id,
+                                     .hold_id = id,
+                                     .amount = value,
+                                     .currency = file_.rows.front().currency,
+                                     .timeout_s = std::numeric_limits<std::uint32_t>::max()});
+    }
+  }
+
+  // Binds the name to the content, and the rows to the batch. Throws RefusedFileError if another load has either.
+  void claim_file(bool has_batch) {
+    const ClearingIds& ids = file_.ids;
+    const ledger::Amount owner = ids.batch_id.high >> 1;
+    const ledger::Amount digest = ids.content_digest >> (kDayBits + 1);
+    const auto is_other_owner = [&](card::Id id) { return read_claim(id).value_or(owner) != owner; };
+    const auto check_name_claim = [&](std::optional<ledger::Amount> claim) {
+      // Version 0.4.0 accepted one name for several files, and each of those loads can continue.
+      if (claim && *claim >> kDayBits != digest && !(has_batch && read_claim(ids.similarity_ids.back()) == owner)) {
+        throw RefusedFileError(kNameConflictMessage);
+      }
     };
-    for (const card::Id id : file_.similarity_ids) is_unclaimed(id);
-    for (const card::Id id : file_.similarity_ids) {
-      while (is_unclaimed(id)) {
-        execute_request<card::Result>({.operation = card::Operation::kAdjust,
-                                       .flags = card::kBatch,
-                                       .id = card::make_row_id(id, 1),
-                                       .origin_time_s = options_.origin_time_s,
-                                       .account_id = file_.rows.front().account_id,
-                                       .hold_id = id,
-                                       .amount = fingerprint,
-                                       .currency = file_.rows.front().currency});
+    const bool checks_rows = !has_batch && !options_.repeats_earlier_rows;
+    if (!has_batch) {
+      // A refusal should not use up the name, so the reads come first.
+      if (!ids.name_id) throw RefusedFileError(kNoNameMessage);
+      check_name_claim(read_claim(*ids.name_id));
+      if (std::ranges::any_of(ids.similarity_ids, is_other_owner)) throw RefusedFileError(kNameConflictMessage);
+      if (checks_rows &&
+          (is_other_owner(ids.rows_id) || std::ranges::any_of(ids.unnamed_similarity_ids, is_other_owner))) {
+        throw RefusedFileError(kRepeatedRowsMessage);
       }
     }
+    if (ids.name_id) {
+      // A batch without this claim is from version 0.4.0. Its day is unknown, and it never needs row 1 again.
+      const ledger::Amount day = has_batch ? 0 : options_.origin_time_s / kSecondsPerDay;
+      const ledger::Amount claim = write_claim(*ids.name_id, digest << kDayBits | day);
+      check_name_claim(claim);
+      if (!has_batch) first_origin_time_s_ = (claim & ((1U << kDayBits) - 1)) * kSecondsPerDay;
+    }
+    if (write_claim(ids.rows_id, owner) != owner && checks_rows) throw RefusedFileError(kRepeatedRowsMessage);
   }
 
   SubmitResult submit_row(std::uint32_t row_number) {
     const ClearingRow& row = file_.rows[row_number - 1];
     const auto flags = static_cast<std::uint8_t>(card::kForce | card::kBatch | (row.is_final != 0 ? card::kFinal : 0));
-    store_struct(MutableBytes(payload_), card::encode_request({.operation = card::Operation::kPost,
-                                                               .flags = flags,
-                                                               .id = card::make_row_id(file_.batch_id, row_number),
-                                                               .origin_time_s = options_.origin_time_s,
-                                                               .account_id = row.account_id,
-                                                               .counterparty_id = row.counterparty_id,
-                                                               .hold_id = row.hold_id,
-                                                               .amount = row.amount,
-                                                               .currency = row.currency}));
+    store_struct(MutableBytes(payload_),
+                 card::encode_request({.operation = card::Operation::kPost,
+                                       .flags = flags,
+                                       .id = card::make_row_id(file_.ids.batch_id, row_number),
+                                       .origin_time_s = row_number == 1 ? first_origin_time_s_ : options_.origin_time_s,
+                                       .account_id = row.account_id,
+                                       .counterparty_id = row.counterparty_id,
+                                       .hold_id = row.hold_id,
+                                       .amount = row.amount,
+                                       .currency = row.currency}));
     copy_bytes(MutableBytes(payload_).subspan(card::kRequestBytes),
                std::as_bytes(std::span(file_.references)).subspan(row.reference_offset, row.reference_size_bytes));
     // send_rows enforces the timeout. Equal deadlines keep the client's timer heap from reordering.
@@ -159,6 +209,10 @@ class BatchLoader {
   // Returns whether this command booked its row.
   bool handle_completion(const Completion& completion) {
     if (completion.status != Status::kOk) return false;
+    const std::optional<card::Result> result = card::decode_result(completion.get_result());
+    if (completion.token == 1 && result && result->code == ResultCode::kIdTooOld) {
+      throw RefusedFileError(kExpiredBatchMessage);
+    }
     const ResultCode code = decode_reply<card::Result>(completion).code;
     if (code == ResultCode::kRowOutOfOrder || code == ResultCode::kRowProcessed) return false;
     if (code != ResultCode::kOk) options_.on_decline(file_.rows[completion.token - 1], code);
@@ -215,6 +269,8 @@ class BatchLoader {
   LinuxClock clock_;
   LoadPacer pacer_;
   std::uint64_t max_in_flight_count_;  // Halves at each failure, and grows back slowly.
+  // Only row 1 can create the batch. With the day of the first load, it is too old by the time the batch expires.
+  std::uint32_t first_origin_time_s_ = 0;
   std::uint64_t booked_count_ = 0;
   std::uint64_t reported_count_ = 0;
   Nanoseconds deadline_ns_ = 0;

@@ -8,8 +8,8 @@
 
 namespace flatlog {
 
-// The file resembles one that was loaded before, and is not the same.
-class SimilarFileError : public Error {
+// The file's name or rows conflict with an earlier load. Nothing was booked.
+class RefusedFileError : public Error {
  public:
   using Error::Error;
 };
@@ -17,6 +17,7 @@ class SimilarFileError : public Error {
 struct BatchLoaderOptions {
   std::uint32_t window_size = 0;
   std::uint32_t origin_time_s = 0;
+  bool repeats_earlier_rows = false;
   Nanoseconds timeout_ns = 0;           // For how long the load may make no progress.
   std::uint64_t shared_rows_per_s = 0;  // The limit while other clients are active.
   std::function<void(const ClearingRow&, ledger::ResultCode)> on_decline;
@@ -28,7 +29,7 @@ struct BatchLoadResult {
   ledger::card::BatchResult batch;
 };
 
-// Throws SimilarFileError, and Error if the load cannot continue. It can always be repeated.
+// Throws RefusedFileError, and Error if the load cannot continue. It can always be repeated.
 // Precondition: `file` has a row.
 BatchLoadResult load_batch(EventLoop& loop, const ClearingFile& file, const BatchLoaderOptions& options);
 

@@ -4,11 +4,10 @@
 #include <array>
 #include <charconv>
 #include <optional>
+#include <regex>
+#include <set>
 
-#include "base/bytes.h"
 #include "base/check.h"
-#include "base/checksum.h"
-#include "base/units.h"
 #include "cli/csv_reader.h"
 #include "json/text_encoding.h"
 
@@ -22,20 +21,15 @@ constexpr std::array<std::string_view, 8> kColumnNames = {"account", "counterpar
                                                           "hold_id", "hold_key",     "final",  "reference"};
 constexpr std::size_t kRequiredColumnCount = 4;
 
-// Two files that start with this many equal rows are taken for versions of one.
-constexpr std::size_t kPrefixRowCount = 8;
 constexpr std::size_t kMaxReferenceBytes = ledger::kMaxRequestBytes - card::kRequestBytes;
 constexpr std::size_t kSpreadsheetDigitCount = 15;
+// Random numbers have this many given digits by chance in one of a million files.
+constexpr std::size_t kMinRoundedDigitCount = 6;
 constexpr std::size_t kMaxQuotedBytes = 60;
 
-bool is_visible_ascii(char character) { return character > ' ' && character <= '~'; }
-bool is_digit(char character) { return character >= '0' && character <= '9'; }
+constexpr std::array kLongNumberColumns = {kAccount, kCounterparty, kHoldId, kHoldKey};
 
-// U+0300 to U+036F in UTF-8.
-bool starts_with_combining_mark(std::string_view text) {
-  const std::string_view bytes = text.substr(0, 2);
-  return bytes >= "\xCC\x80" && bytes <= "\xCD\xAF" && bytes.size() == 2 && (bytes[1] & 0xC0) == 0x80;
-}
+bool is_printable_ascii(char character) { return character >= ' ' && character <= '~'; }
 
 std::string quote_cell(std::string_view cell) {
   return fmt::format("{:?}{}", cell.substr(0, kMaxQuotedBytes), cell.size() > kMaxQuotedBytes ? "..." : "");
@@ -44,7 +38,7 @@ std::string quote_cell(std::string_view cell) {
 // "Hold ID", "hold-id" and "hold_id" are equal.
 std::string normalize_name(std::string_view name) {
   std::string result;
-  for (const char character : name) {
+  for (const char character : trim_blanks(name)) {
     if (character != ' ' && character != '_' && character != '-') {
       result += static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
     }
@@ -57,37 +51,58 @@ std::optional<Column> find_column(std::string_view name) {
   return match == kColumnNames.end() ? std::nullopt : std::optional(static_cast<Column>(match - kColumnNames.begin()));
 }
 
-bool is_header(const CsvRow& row) {
-  return std::ranges::count_if(row.cells, [](std::string_view cell) { return find_column(cell).has_value(); }) >= 2;
+std::size_t count_required_columns(const CsvRow& row) {
+  std::set<Column> columns;
+  for (const CsvCell& cell : row.cells) {
+    if (const auto column = find_column(cell.text); column && *column < kRequiredColumnCount) columns.insert(*column);
+  }
+  return columns.size();
 }
 
 // Such as 4.11111E+15, which is how a spreadsheet saves a long number.
 bool has_exponent(std::string_view cell) {
-  return cell.size() > 3 && is_digit(cell.front()) && is_digit(cell.back()) &&
-         (cell.find("E+") != std::string_view::npos || cell.find("e+") != std::string_view::npos);
+  static const std::regex kPattern(R"(\d([.,]\d{1,30})?[Ee]\+\d{1,3})");
+  return cell.find('+') != std::string_view::npos && std::regex_match(cell.begin(), cell.end(), kPattern);
 }
 
-// A SHA-256 chain over any amount of input.
-class ContentHash {
+// Detects a column in which a spreadsheet has replaced the digits after the 15th by 0.
+class RoundingDetector {
  public:
-  explicit ContentHash(std::string_view prefix) { add_bytes(view_bytes(card::derive_id(prefix))); }
-
-  void add_bytes(Bytes bytes) {
-    input_.insert(input_.end(), bytes.begin(), bytes.end());
-    if (input_.size() < 64 * kKibibyte) return;
-    const card::Id digest = get_digest();
-    input_.resize(sizeof(digest));
-    store_struct(MutableBytes(input_), digest);
+  void add_cell(std::string_view cell, std::uint64_t row_number) {
+    if (has_exact_number_ || cell.size() <= kSpreadsheetDigitCount || cell.front() == '0' ||
+        cell.find_first_not_of("0123456789") != std::string_view::npos) {
+      return;
+    }
+    has_exact_number_ = cell.find_first_not_of('0', kSpreadsheetDigitCount) != std::string_view::npos;
+    if (row_numbers_.size() < kMinRoundedDigitCount) row_numbers_.emplace(cell, row_number);
   }
-  [[nodiscard]] card::Id get_digest() const { return card::derive_id(Bytes(input_)); }
+
+  void merge_later_rows(const RoundingDetector& other) {
+    has_exact_number_ |= other.has_exact_number_;
+    for (const auto& [cell, row_number] : other.row_numbers_) add_cell(cell, row_number);
+  }
+
+  void check_column(Column column) const {
+    std::size_t digit_count = 0;
+    for (const auto& [cell, row_number] : row_numbers_) digit_count += cell.size() - kSpreadsheetDigitCount;
+    if (has_exact_number_ || digit_count < kMinRoundedDigitCount) return;
+    const auto& [cell, row_number] = *std::ranges::min_element(row_numbers_, {}, [](auto& row) { return row.second; });
+    throw_error(
+        "row {}: {}={} has only zeros after the 15th digit, like all long numbers of that column, so it was rounded by "
+        "a spreadsheet. Use the original file, or pass --skip-check rounding if the numbers are exact",
+        row_number, kColumnNames[column], quote_cell(cell));
+  }
 
  private:
-  std::vector<std::byte> input_;
+  bool has_exact_number_ = false;
+  std::map<std::string, std::uint64_t> row_numbers_;  // The first row of some distinct long numbers.
 };
+
+using RoundingDetectors = std::array<RoundingDetector, kColumnNames.size()>;
 
 struct ParsedRow {
   ClearingRow values;
-  std::uint64_t text_checksum = 0;
+  RowText text;
 };
 
 // Validates one row at a time. Each thread has its own copy.
@@ -98,19 +113,26 @@ class RowParser {
   // Appends the row's reference to `references`.
   ParsedRow read_row(const CsvRow& row, std::string& references) {
     row_ = row;
-    if (row.cells.size() < min_cell_count_) {
-      throw_error("row {} has {} cells, but the header has {}", row.number, row.cells.size(), header_.size());
+    if (row.cells.size() != header_cell_count_) {
+      throw_error("row {} has {} cells, but the header has {}{}", row.number, row.cells.size(), header_cell_count_,
+                  row.cells.size() > header_cell_count_
+                      ? "; write numbers without separators, and put text with a delimiter in quotes"
+                      : "");
     }
     if (row.number > card::kMaxRowNumber) throw_error("it has over {} rows; split it", card::kMaxRowNumber);
-    references += get_cell(kReference);
-    return {parse_row(), hash_text_cells()};
+    references += get_exact_cell(kReference).text;
+    const ClearingRow values = parse_row();
+    for (const Column column : kLongNumberColumns) rounding_detectors_[column].add_cell(get_cell(column), row.number);
+    return {values, summarize_text(values)};
   }
+
+  [[nodiscard]] const RoundingDetectors& get_rounding_detectors() const { return rounding_detectors_; }
 
  private:
   void read_header(const ClearingFileOptions& options) {
-    header_.assign(row_.cells.begin(), row_.cells.end());
-    for (std::size_t index = 0; index < header_.size(); ++index) {
-      const std::string& name = header_[index];
+    header_cell_count_ = row_.cells.size();
+    for (std::size_t index = 0; index < header_cell_count_; ++index) {
+      const std::string_view name = trim_blanks(row_.cells[index].text);
       const bool is_ignored = std::ranges::count(options.ignored_columns, normalize_name(name), normalize_name) != 0;
       const std::optional<Column> column = is_ignored ? std::nullopt : find_column(name);
       if (column && std::exchange(cell_indexes_.at(*column), index)) {
@@ -122,19 +144,19 @@ class RowParser {
             "--ignore-column with its name",
             row_.number, quote_cell(name), fmt::join(kColumnNames, ", "));
       }
-      if (is_ignored || column == kReference) text_indexes_.push_back(index);
+      if (is_ignored) ignored_indexes_.push_back(index);
       if (!is_ignored && !column) unnamed_indexes_.push_back(index);
-      if (column) min_cell_count_ = index + 1;
     }
     for (std::size_t column = 0; column < kRequiredColumnCount; ++column) {
       if (!cell_indexes_.at(column)) throw_error("row {} lacks the column {}", row_.number, kColumnNames.at(column));
     }
   }
 
-  [[nodiscard]] std::string_view get_cell_at(std::optional<std::size_t> index) const {
-    return index && *index < row_.cells.size() ? row_.cells[*index] : std::string_view();
+  [[nodiscard]] CsvCell get_exact_cell(Column column) const {
+    const std::optional<std::size_t> index = cell_indexes_[column];
+    return index ? row_.cells[*index] : CsvCell();
   }
-  [[nodiscard]] std::string_view get_cell(Column column) const { return get_cell_at(cell_indexes_[column]); }
+  [[nodiscard]] std::string_view get_cell(Column column) const { return trim_blanks(get_exact_cell(column).text); }
 
   [[noreturn]] void reject_cell(Column column, std::string_view cause) const {
     const std::string_view cell = get_cell(column);
@@ -156,22 +178,21 @@ class RowParser {
 
   [[nodiscard]] card::Id parse_hold() const {
     const std::string_view digits = get_cell(kHoldId);
-    if (const std::string_view key = get_cell(kHoldKey); !key.empty()) {
+    if (!get_cell(kHoldKey).empty()) {
       if (!digits.empty()) reject_cell(kHoldKey, "is given together with hold_id; use one of them");
+      const CsvCell key = get_exact_cell(kHoldKey);
+      if (key.was_trimmed) {
+        reject_cell(kHoldKey, "has blanks around it; put the key in quotes, with any spaces that belong to it");
+      }
       // Other characters would give another id in another encoding.
-      if (has_exponent(key) ||
-          !std::ranges::all_of(key, [](char value) { return value == ' ' || is_visible_ascii(value); })) {
+      if (has_exponent(key.text) || !std::ranges::all_of(key.text, is_printable_ascii)) {
         reject_cell(kHoldKey, "is not printable ASCII; use hold_id");
       }
-      return card::derive_id(key);
+      return card::derive_id(key.text);
     }
     if (digits.empty()) return {};
     const std::optional<card::Id> id = parse_hold_id(digits);
     if (!id) reject_cell(kHoldId, "is not a decimal integer below 2^128; for text, use hold_key");
-    if (digits.size() >= 2 * kSpreadsheetDigitCount &&
-        digits.find_first_not_of('0', kSpreadsheetDigitCount) == std::string_view::npos && digits[0] != '0') {
-      reject_cell(kHoldId, "has lost the digits after the 15th, as in a spreadsheet; use the original file");
-    }
     return *id;
   }
 
@@ -190,19 +211,18 @@ class RowParser {
 
   // A value outside the named columns is usually the rest of a number with a separator, such as 1,250.
   void check_unnamed_cells() const {
-    const auto check_cell = [&](std::size_t index) {
-      if (get_cell_at(index).empty()) return;
-      throw_error("row {}: cell {} has {}, but that column has no name in the header", row_.number, index + 1,
-                  quote_cell(get_cell_at(index)));
-    };
-    for (const std::size_t index : unnamed_indexes_) check_cell(index);
-    for (std::size_t index = header_.size(); index < row_.cells.size(); ++index) check_cell(index);
+    for (const std::size_t index : unnamed_indexes_) {
+      if (const std::string_view cell = trim_blanks(row_.cells[index].text); !cell.empty()) {
+        throw_error("row {}: cell {} has {}, but that column has no name in the header", row_.number, index + 1,
+                    quote_cell(cell));
+      }
+    }
   }
 
   [[nodiscard]] ClearingRow parse_row() const {
     constexpr std::string_view kAccountCause = "is not a decimal integer below 2^64";
     check_unnamed_cells();
-    const std::size_t reference_size_bytes = get_cell(kReference).size();
+    const std::size_t reference_size_bytes = get_exact_cell(kReference).text.size();
     if (reference_size_bytes > kMaxReferenceBytes) reject_cell(kReference, "has over 448 bytes");
     ClearingRow values{
         .account_id = parse_number(kAccount, ~std::uint64_t{0}, kAccountCause),
@@ -220,39 +240,41 @@ class RowParser {
     return values;
   }
 
-  // Only unaccented, visible ASCII counts, which is equal in every encoding and with every line ending.
-  std::uint64_t hash_text_cells() {
-    std::uint64_t checksum_sum = 0;
-    for (const std::size_t index : text_indexes_) {
-      visible_text_.clear();
-      for (std::string_view text = get_cell_at(index); !text.empty(); text.remove_prefix(1)) {
-        if (is_visible_ascii(text.front()) && !starts_with_combining_mark(text.substr(1)))
-          visible_text_ += text.front();
-      }
-      if (!visible_text_.empty()) checksum_sum += compute_checksum(std::as_bytes(std::span(visible_text_)), 0);
+  RowText summarize_text(const ClearingRow& values) {
+    const std::string_view key = get_cell(kHoldKey);
+    const bool is_key_padded = !key.empty() && key.size() != get_exact_cell(kHoldKey).text.size();
+    RowText text{.trimmed_hold_id = is_key_padded ? card::derive_id(key) : values.hold_id};
+    const TextChecksums reference = hash_text(get_cell(kReference), text_buffer_);
+    text.reference_checksum = reference.exact;
+    text.checksum_sums = reference;
+    for (const std::size_t index : ignored_indexes_) {
+      const TextChecksums cell = hash_text(trim_blanks(row_.cells[index].text), text_buffer_);
+      text.checksum_sums.exact += cell.exact;
+      text.checksum_sums.ascii += cell.ascii;
     }
-    return checksum_sum;
+    return text;
   }
 
   CsvRow row_;
-  std::vector<std::string> header_;
+  std::size_t header_cell_count_ = 0;
   std::array<std::optional<std::size_t>, kColumnNames.size()> cell_indexes_;
-  std::vector<std::size_t> text_indexes_;  // The reference and the ignored columns.
+  std::vector<std::size_t> ignored_indexes_;
   std::vector<std::size_t> unnamed_indexes_;
-  std::size_t min_cell_count_ = 0;
-  std::string visible_text_;
+  RoundingDetectors rounding_detectors_;
+  std::string text_buffer_;
 };
 
-// Takes the rows in order. A change to what the hashes cover makes files that were loaded before count as new.
+// Takes the rows in order.
 class ClearingFileBuilder {
  public:
-  explicit ClearingFileBuilder(const std::string& batch_name)
-      : batch_name_(batch_name), content_hash_("clearing file:" + batch_name) {}
+  explicit ClearingFileBuilder(const ClearingFileOptions& options)
+      : checks_rounding_(options.checks_rounding), hasher_(options.batch_name) {}
 
-  void add_rows(std::span<const ParsedRow> rows, std::string_view references) {
+  void add_rows(std::span<const ParsedRow> rows, std::string_view references, const RoundingDetectors& detectors) {
+    for (const Column column : kLongNumberColumns) rounding_detectors_[column].merge_later_rows(detectors[column]);
     std::uint64_t reference_offset = file_.references.size();
     file_.references += references;
-    for (const auto& [values, text_checksum] : rows) {
+    for (const auto& [values, text] : rows) {
       file_.rows.emplace_back(values).reference_offset = reference_offset;
       reference_offset += values.reference_size_bytes;
       if (__builtin_add_overflow(amount_sum_, values.amount, &amount_sum_)) {
@@ -262,36 +284,24 @@ class ClearingFileBuilder {
       ClearingTotal& total = file_.totals[values.currency];
       ++total.row_count;
       total.amount += values.amount;
-      hash_row(values, text_checksum);
+      hasher_.add_row(values, text);
     }
   }
 
   ClearingFile finish_file() && {
-    file_.batch_id = card::make_row_id(content_hash_.get_digest(), 0);
-    file_.similarity_ids.push_back(make_similarity_id("all rows"));
+    if (checks_rounding_) {
+      for (const Column column : kLongNumberColumns) rounding_detectors_[column].check_column(column);
+    }
+    file_.ids = hasher_.get_ids();
     return std::move(file_);
   }
 
  private:
-  void hash_row(const ClearingRow& values, std::uint64_t text_checksum) {
-    constexpr std::size_t kTransferBytes = 4 * sizeof(std::uint64_t);
-    const std::array<std::uint64_t, 8> fields{values.account_id, values.counterparty_id, values.amount,
-                                              values.currency,   values.hold_id.low,     values.hold_id.high,
-                                              values.is_final,   text_checksum};
-    content_hash_.add_bytes(view_bytes(fields));
-    transfer_checksum_sum_ += compute_checksum(view_bytes(fields).first(kTransferBytes), 0);
-    if (file_.rows.size() == kPrefixRowCount) file_.similarity_ids.push_back(make_similarity_id("first rows"));
-  }
-
-  [[nodiscard]] card::Id make_similarity_id(std::string_view scope) const {
-    return card::derive_id(fmt::format("clearing file, {}:{}:{}", scope, transfer_checksum_sum_, batch_name_));
-  }
-
-  std::string batch_name_;
+  bool checks_rounding_;
   ClearingFile file_;
   ledger::Amount amount_sum_ = 0;
-  ContentHash content_hash_;
-  std::uint64_t transfer_checksum_sum_ = 0;
+  RoundingDetectors rounding_detectors_;
+  ClearingHasher hasher_;
 };
 
 class ClearingBlockReader final : public CsvBlockReader {
@@ -299,7 +309,7 @@ class ClearingBlockReader final : public CsvBlockReader {
   ClearingBlockReader(RowParser parser, ClearingFileBuilder& builder) : parser_(std::move(parser)), builder_(builder) {}
 
   void add_row(const CsvRow& row) override { rows_.push_back(parser_.read_row(row, references_)); }
-  void finish_block() override { builder_.add_rows(rows_, references_); }
+  void finish_block() override { builder_.add_rows(rows_, references_, parser_.get_rounding_detectors()); }
 
  private:
   RowParser parser_;
@@ -312,11 +322,11 @@ class ClearingBlockReader final : public CsvBlockReader {
 
 ClearingFile read_clearing_file(const std::filesystem::path& path, const ClearingFileOptions& options) {
   try {
-    ClearingFileBuilder builder(options.batch_name);
+    ClearingFileBuilder builder(options);
     std::optional<RowParser> parser;
     const auto read_header = [&](const CsvRow& row) { parser.emplace(row, options); };
     const auto create_block_reader = [&] { return std::make_unique<ClearingBlockReader>(parser.value(), builder); };
-    if (!read_csv_file(path, is_header, read_header, create_block_reader)) {
+    if (!read_csv_file(path, count_required_columns, read_header, create_block_reader)) {
       throw_error("it has no header row with the columns {}; if it has one, save it as CSV in UTF-8",
                   fmt::join(std::span(kColumnNames).first(kRequiredColumnCount), ", "));
     }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/clearing_ids.h"
 #include "flatlog/ledger_card.h"
 
 namespace flatlog {
@@ -32,16 +33,13 @@ struct ClearingFile {
   std::deque<ClearingRow> rows;
   std::string references;
   std::map<ledger::Currency, ClearingTotal> totals;
-  // Covers every cell's value and the order of the rows, but not how they are spelled.
-  ledger::card::Id batch_id;
-  // An edited copy has another batch_id, but probably shares one of these: they cover only the accounts and amounts, of
-  // all rows in any order, and of the first rows.
-  std::vector<ledger::card::Id> similarity_ids;
+  ClearingIds ids;
 };
 
 struct ClearingFileOptions {
   std::vector<std::string> ignored_columns;
-  std::string batch_name;  // Part of every id, so that it makes equal files different.
+  std::string batch_name;
+  bool checks_rounding = true;
 };
 
 // Throws Error, with the row and the cause, unless every row is valid.

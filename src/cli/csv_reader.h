@@ -10,10 +10,18 @@
 
 namespace flatlog {
 
-struct CsvRow {
-  std::uint64_t number = 0;                 // As a spreadsheet shows it: from 1, and counting empty rows.
-  std::span<const std::string_view> cells;  // Without quotes and surrounding blanks.
+struct CsvCell {
+  std::string_view text;     // Exactly what is between the quotes, or without surrounding blanks if there are none.
+  bool was_trimmed = false;  // The cell has no quotes, and had such blanks.
 };
+
+struct CsvRow {
+  std::uint64_t number = 0;  // As a spreadsheet shows it: from 1, and counting empty rows.
+  std::span<const CsvCell> cells;
+};
+
+// Removes the surrounding spaces and tabs.
+std::string_view trim_blanks(std::string_view text);
 
 using CsvRowVisitor = std::function<void(const CsvRow&)>;
 
@@ -27,11 +35,12 @@ class CsvBlockReader {
   virtual void finish_block() = 0;
 };
 
-// Calls `read_header` for the first row that `is_header` accepts with one of the delimiters comma, semicolon, tab and
-// bar, and passes each later row that is not empty to a result of `create_block_reader`. UTF-16 needs a byte order
-// mark, and any other encoding is passed on as bytes. Returns false if the first 100 rows have no header. Throws Error
-// if the file cannot be read or has a misplaced quote, and rethrows the exception of the earliest block.
-bool read_csv_file(const std::filesystem::path& path, const std::function<bool(const CsvRow&)>& is_header,
+// Calls `read_header` for the first row with the highest `score_header` that starts in the first 100 lines, with one of
+// the delimiters comma, semicolon, tab and bar. Passes each later row that is not empty to a result of
+// `create_block_reader`. UTF-16 needs a byte order mark, and any other encoding is passed on as bytes. Returns false if
+// all scores are 0. Throws Error if the file cannot be read, has a row of numbers above the header or a misplaced quote
+// below it, and rethrows the exception of the earliest block.
+bool read_csv_file(const std::filesystem::path& path, const std::function<std::size_t(const CsvRow&)>& score_header,
                    const CsvRowVisitor& read_header,
                    const std::function<std::unique_ptr<CsvBlockReader>()>& create_block_reader);
 

@@ -3,6 +3,7 @@
 
 #include "base/check.h"
 #include "cli/batch_loader.h"
+#include "cli/csv_reader.h"
 #include "cli/ledger_options.h"
 #include "cli/standard_output.h"
 #include "os/linux_clock.h"
@@ -12,13 +13,19 @@ namespace {
 
 // A load takes at most this share of max_window_slots.
 constexpr std::size_t kWindowSlotDivisor = 16;
+constexpr const char* kEarlierLoadCheck = "earlier-load";
+constexpr const char* kRoundingCheck = "rounding";
 
 struct LoadArguments {
   RequestArguments request{.timeout_ms = 30'000};
   std::filesystem::path path;
-  ClearingFileOptions file_options;
+  std::vector<std::string> ignored_columns;
+  std::string batch_name;
   std::uint32_t shared_rows_per_s = 100'000;
   bool only_checks = false;
+  std::vector<std::string> skipped_checks;
+
+  [[nodiscard]] bool skips_check(std::string_view name) const { return std::ranges::count(skipped_checks, name) != 0; }
 };
 
 Json describe_file(const ClearingFile& file) {
@@ -26,7 +33,7 @@ Json describe_file(const ClearingFile& file) {
   for (const auto& [currency, total] : file.totals) {
     currencies.push_back({{"currency", currency}, {"row_count", total.row_count}, {"amount", total.amount}});
   }
-  return {{"batch_id", format_id(file.batch_id)}, {"row_count", file.rows.size()}, {"currencies", currencies}};
+  return {{"batch_id", format_id(file.ids.batch_id)}, {"row_count", file.rows.size()}, {"currencies", currencies}};
 }
 
 void print_report(const LoadArguments& arguments, Json report) {
@@ -49,14 +56,15 @@ BatchLoadResult book_file(const LoadArguments& arguments, const Config& config, 
                100 * booked_row_count / file.rows.size());
   };
   const auto report_decline = [&](const ClearingRow& row, ledger::ResultCode code) {
-    if (arguments.request.is_json)
-      return declines.push_back({{"row", row.file_row_number}, {"result", get_name(code)}});
-    fmt::print("row={} result={}\n", row.file_row_number, get_name(code));
+    if (arguments.request.is_json) declines.push_back({{"row", row.file_row_number}, {"result", get_name(code)}});
+    // At once, because no later run sees this decline if this one fails.
+    fmt::print(arguments.request.is_json ? stderr : stdout, "row={} result={}\n", row.file_row_number, get_name(code));
     flush_standard_output();
   };
   const BatchLoaderOptions options{.window_size = static_cast<std::uint32_t>(std::min<std::size_t>(
                                        config.max_window_slots / kWindowSlotDivisor, kMaxWindowSize)),
                                    .origin_time_s = static_cast<std::uint32_t>(clock.get_wall_ns() / kSecond),
+                                   .repeats_earlier_rows = arguments.skips_check(kEarlierLoadCheck),
                                    .timeout_ns = arguments.request.get_timeout_ns(),
                                    .shared_rows_per_s = arguments.shared_rows_per_s,
                                    .on_decline = report_decline,
@@ -69,14 +77,17 @@ BatchLoadResult book_file(const LoadArguments& arguments, const Config& config, 
     return result;
   } catch (const Error& error) {
     loop->close_all_sessions(kSecond / 4);
-    if (dynamic_cast<const SimilarFileError*>(&error) != nullptr) throw;
+    if (dynamic_cast<const RefusedFileError*>(&error) != nullptr) throw;
     throw_error("the load is incomplete, and the same command continues it. The cause: {}", error.what());
   }
 }
 
 void run_load(const LoadArguments& arguments) {
   const Config config = load_ledger_config(arguments.request.config_path);
-  const ClearingFile file = read_clearing_file(arguments.path, arguments.file_options);
+  const ClearingFile file =
+      read_clearing_file(arguments.path, {.ignored_columns = arguments.ignored_columns,
+                                          .batch_name = arguments.batch_name,
+                                          .checks_rounding = !arguments.skips_check(kRoundingCheck)});
   Json report = describe_file(file);
   if (arguments.only_checks) return print_report(arguments, report);
   Json declines = Json::array();
@@ -90,13 +101,12 @@ void run_load(const LoadArguments& arguments) {
                  {"declines", declines}});
   print_report(arguments, report);
   if (earlier_row_count != 0 && earlier_row_count == file.rows.size()) {
-    fmt::print(stderr,
-               "All rows had been loaded before. If this is a new file with equal content, pass --batch-name.\n");
+    fmt::print(stderr, "All rows had been loaded before. This run booked nothing.\n");
   }
   if (batch.declined_count != 0) {
     throw_error(
         "the ledger declined {} of {} rows, and applied the others. Correct the cause, and load those rows as a new "
-        "file with --batch-name",
+        "file with its own --batch-name",
         batch.declined_count, file.rows.size());
   }
 }
@@ -113,14 +123,20 @@ void add_load_command(CLI::App& ledger_command) {
       ->required();
   command->add_flag("--check", arguments->only_checks, "Only validate the file and print its totals");
   command
-      ->add_option("--ignore-column", arguments->file_options.ignored_columns,
+      ->add_option("--ignore-column", arguments->ignored_columns,
                    "A column that does not affect the booking; repeatable")
       ->type_name("NAME")
       ->allow_extra_args(false);
   command
-      ->add_option("--batch-name", arguments->file_options.batch_name,
-                   "Book the file even if an equal one was loaded without this name")
-      ->type_name("NAME");
+      ->add_option("--batch-name", arguments->batch_name,
+                   "The sender's id of the file, which is bound to its content for good; a new load needs it")
+      ->type_name("NAME")
+      ->check([](const std::string& name) { return trim_blanks(name).empty() ? "the name is empty" : ""; });
+  command
+      ->add_option("--skip-check", arguments->skipped_checks,
+                   "Book rows that were loaded under another name, or long numbers that end in zeros; repeatable")
+      ->check(CLI::IsMember({kEarlierLoadCheck, kRoundingCheck}))
+      ->allow_extra_args(false);
   add_decimal_option(*command, "--shared-rate", arguments->shared_rows_per_s,
                      "Rows per second while other clients are active", 1)
       ->capture_default_str();

@@ -59,7 +59,8 @@ ssize_t write_all_bytes(void* /*cookie*/, const char* bytes, std::size_t size_by
       break;
     }
   }
-  return static_cast<ssize_t>(offset);
+  // A lost diagnostic must not end the command, as the exception of a failed fmt::print would.
+  return static_cast<ssize_t>(kDescriptor == STDERR_FILENO ? size_bytes : offset);
 }
 
 template <int kDescriptor>

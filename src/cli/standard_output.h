@@ -11,7 +11,7 @@ namespace flatlog {
 
 // Opens each closed standard descriptor so that writes to it fail. Otherwise a data file or socket would get its
 // number, and the output with it. Replaces stdout and stderr by streams that wait while a non-blocking descriptor is
-// full.
+// full. Failed writes to stderr are ignored.
 void prepare_standard_streams();
 
 // Flushes standard output. A failure is remembered for check_standard_output, so that a server continues.

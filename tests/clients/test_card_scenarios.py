@@ -264,7 +264,8 @@ def test_each_role_admits_only_its_commands_in_every_language(commands, start_cl
             for language, driver in start_drivers(cleanup, commands, cluster).items():
                 check_command_roles(driver, f"{roles}/{language}", roles)
         load = subprocess.run([EXECUTABLE, "ledger", "load", tmp_path / "rows.csv", "--config", cluster.config_path,
-                               "--batch-name", roles], capture_output=True, text=True, timeout=TIMEOUT_S)
+                               "--batch-name", roles, "--skip-check=earlier-load"],
+                              capture_output=True, text=True, timeout=TIMEOUT_S)
         assert (PERMISSION_DENIED in load.stderr) == (roles != "clearing")
         for arguments, role in ((("deposit", "--account=7", "--amount=5"), "clearing"),
                                 (("hold", "--account=8", "--hold-id=1", "--amount=5"), "authorizer"),

@@ -14,7 +14,7 @@ from local_cluster import EXECUTABLE, TIMEOUT_S, run_flatlog, wait_until
 
 from flatlog import CardLedger, Client
 from flatlog.audit import AuditSubscription
-from flatlog.card import AccountStatus, MessageId, derive_id
+from flatlog.card import AccountStatus, Flag, MessageId, derive_id, make_row_id
 
 HEADER = "account,counterparty,amount,currency\n"
 ROWS = [["account", "counterparty", "amount", "currency", "hold_key", "final", "reference"],
@@ -34,10 +34,10 @@ def run_ledger(config_path, *arguments):
                           capture_output=True, text=True, timeout=TIMEOUT_S)
 
 
-def load_bytes(config_path, content, *options):
+def load_bytes(config_path, content, *options, name="monday"):
     path = config_path.parent / "clearing.csv"
     path.write_bytes(content)
-    return run_ledger(config_path, "load", path, *options)
+    return run_ledger(config_path, "load", path, *options, *([] if name is None else ["--batch-name", name]))
 
 
 @pytest.fixture
@@ -66,16 +66,19 @@ def test_copies_of_a_file_are_booked_once(open_ledger):
     assert ledger.hold(MessageId(1, int(time.time())), account_id=1, hold_id=derive_id("order 7"), amount=400,
                        currency=840)
     text = format_csv(ROWS)
+    # With other ids, an upgrade would book the file again.
+    unnamed_report = json.loads(load_bytes(cluster.config_path, text.encode(), "--check", name=None).stdout)
+    assert unnamed_report["batch_id"] == "201594556889174498871999920382750490624"
     report = json.loads(load_bytes(cluster.config_path, text.encode()).stdout)
     assert report == {
-        "batch_id": "201594556889174498871999920382750490624",  # With another id, an upgrade would book it again.
+        "batch_id": "149876184182938865556726115659497340928",
         "row_count": 10, "currencies": [{"currency": 840, "row_count": 10, "amount": 386}],
         "earlier_row_count": 0, "applied_count": 10, "applied_sum": 386, "declined_count": 0, "declined_sum": 0,
         "declines": []}
     assert ledger.get_account(1).held == 0
     for content in (
-        text.encode(), text.replace("\n", "\r\n").encode("utf-8-sig"), text.replace("\n", "\r").encode("cp1252"),
-        unicodedata.normalize("NFD", text).encode(),
+        text.encode(), text.replace("\n", "\r\n").encode("utf-8-sig"), text.replace("\n", "\r").encode(),
+        ('5" report for "ACME"\n' + text).encode(), ('"ACME" report of 2027,01\n' + text).encode(),
         text.rstrip().encode(), format_csv(ROWS, delimiter="\t").encode("utf-16"),
         ("sep=;\n" + format_csv(ROWS, delimiter=";", quoting=csv.QUOTE_ALL)).encode(),
         format_csv([["Clearing of Monday"], [], *[row[::-1] + [""] for row in ROWS], [""] * 8]).encode(),
@@ -83,15 +86,85 @@ def test_copies_of_a_file_are_booked_once(open_ledger):
     ):
         process = load_bytes(cluster.config_path, content)
         assert process.returncode == 0 and json.loads(process.stdout) == report | {"earlier_row_count": 10}, content
-    for rows in ([ROWS[0], *ROWS[:0:-1]], ROWS[:-1], ROWS + ROWS[2:3], [row[:-1] for row in ROWS]):
-        process = load_bytes(cluster.config_path, format_csv(rows).encode())
-        assert process.returncode == 1 and "was loaded before" in process.stderr
+    reversed_text = format_csv([ROWS[0], *ROWS[:0:-1]])
+    edited_rows = (ROWS[:-1], ROWS[:3], ROWS + ROWS[2:3], ROWS[:1] + ROWS[2:], [row[:-1] for row in ROWS])
+    for content in (
+        *(format_csv(rows).encode() for rows in edited_rows), reversed_text.encode(), text.encode("cp1252"),
+        unicodedata.normalize("NFD", text).encode(), text.replace(",300,", ",301,").encode(),
+        text.replace("Zoë", "Zoé").encode(), text.replace("order 7", '"order 7 "').encode(),
+    ):
+        for options in ([], ["--skip-check=earlier-load"]):
+            process = load_bytes(cluster.config_path, content, *options)
+            assert process.returncode == 1 and "belongs to a file with other content" in process.stderr, content
+    for copy in (text, reversed_text, format_csv([[*row, "date"] for row in ROWS])):
+        process = load_bytes(cluster.config_path, copy.encode(), "--ignore-column=date", name="tuesday")
+        assert process.returncode == 1 and "was loaded before under another --batch-name" in process.stderr
+    assert "a new load needs --batch-name" in load_bytes(cluster.config_path, text.encode(), name=None).stderr
+    assert "the name is empty" in load_bytes(cluster.config_path, text.encode(), name="").stderr
     assert get_posted(ledger) == [-250, 286, -36]
-    for _ in range(2):
-        assert load_bytes(cluster.config_path, text.encode(), "--batch-name=tuesday").returncode == 0
+    for options in (["--skip-check=earlier-load"], ["--skip-check=earlier-load"], []):
+        assert load_bytes(cluster.config_path, text.encode(), *options, name="tuesday").returncode == 0
     assert get_posted(ledger) == [-500, 572, -72]
     with AuditSubscription(cluster.config_path, executable=EXECUTABLE) as subscription:
         assert next(event for event in subscription if event.request.user_data).request.user_data == ROWS[1][6].encode()
+
+
+def test_concurrent_loads_book_one_file_for_a_name_and_one_name_for_a_file(open_ledger, tmp_path):
+    cluster, ledger = open_ledger()
+    loads = [*((f"1,2,{100 + number},840\n", "one") for number in range(4)),
+             *(("3,2,7,840\n", f"name {number}") for number in range(4))]
+    processes = []
+    for number, (row, name) in enumerate(loads):
+        (path := tmp_path / f"{number}.csv").write_text(HEADER + row)
+        processes.append(subprocess.Popen([EXECUTABLE, "ledger", "load", path, "--config", cluster.config_path,
+                                           "--batch-name", name]))
+    exit_statuses = [process.wait(TIMEOUT_S) for process in processes]
+    assert sorted(exit_statuses[:4]) == sorted(exit_statuses[4:]) == [0, 1, 1, 1]
+    amount = 100 + exit_statuses.index(0)
+    assert get_posted(ledger) == [-amount, amount + 7, -7]
+
+
+@pytest.mark.parametrize("age_days, posted", [(399, 5), (401, 0)])
+def test_file_is_refused_once_its_batch_may_have_expired(open_ledger, age_days, posted):
+    """The second cluster gets only the name's claim, as if the first load had been `age_days` ago."""
+    content, claim_id = (HEADER + "1,2,5,840\n").encode(), derive_id("clearing name:monday")
+    cluster, ledger = open_ledger()
+    assert load_bytes(cluster.config_path, content).returncode == 0
+    claim = ledger.get_batch(claim_id)
+    cluster, ledger = open_ledger()
+    ledger.adjust(MessageId(make_row_id(claim_id, 1), int(time.time())), account_id=1, hold_id=claim_id, currency=840,
+                  total=claim.applied_sum + claim.declined_sum - age_days, flags=Flag.BATCH)
+    assert ("its batch has expired" in load_bytes(cluster.config_path, content).stderr) == (posted == 0)
+    assert get_posted(ledger) == [-posted, posted, 0]
+
+
+def test_quoted_hold_keys_are_exact(open_ledger):
+    cluster, ledger = open_ledger()
+    keys = ["TERM1   ", " TERM2", "2uieESQWhcZe+l8K4IKFdKs6"]
+    for number, key in enumerate(keys, 1):
+        assert ledger.hold(MessageId(number, int(time.time())), account_id=1, hold_id=derive_id(key), amount=40,
+                           currency=840)
+    rows = "".join(f' 1 ,"2 ",40,840, "{key}" ,1\n' for key in [*keys, "  "])
+    assert load_bytes(cluster.config_path, (HEADER.strip() + ",hold_key,final\n" + rows).encode()).returncode == 0
+    assert (ledger.get_account(1).posted, ledger.get_account(1).held) == (-160, 0)
+
+
+def test_declines_are_reported_although_the_load_fails(open_ledger, tmp_path):
+    cluster, ledger = open_ledger()
+    (tmp_path / "clearing.csv").write_text(HEADER + "9,2,1,840\n" + "1,2,1,840\n" * 1_000_000)
+    with subprocess.Popen([EXECUTABLE, "ledger", "load", tmp_path / "clearing.csv", "--config", cluster.config_path,
+                           "--batch-name=monday", "--json"], stderr=subprocess.PIPE, text=True) as process:
+        assert "row=2 result=unknown_account\n" in process.stderr
+        process.kill()
+
+
+def test_closed_standard_error_does_not_end_a_load(open_ledger, tmp_path):
+    cluster, ledger = open_ledger()
+    (tmp_path / "clearing.csv").write_text(HEADER + "1,2,5,840\n")
+    for _ in range(2):  # The second run prints a notice.
+        subprocess.run(["sh", "-c", '"$@" 2>&-', "sh", EXECUTABLE, "ledger", "load", tmp_path / "clearing.csv",
+                        "--config", cluster.config_path, "--batch-name=monday"], check=True, timeout=TIMEOUT_S)
+    assert get_posted(ledger) == [-5, 5, 0]
 
 
 def test_declined_rows_are_named_and_the_others_are_applied(open_ledger):
@@ -107,7 +180,15 @@ def test_declined_rows_are_named_and_the_others_are_applied(open_ledger):
 
 @pytest.mark.parametrize("text, message", [
     (HEADER + "1,2,5,840\r\n\r\n1,2,12.50,840\n", 'row 4: amount="12.50" is not a whole number of minor units'),
-    (HEADER + "1,2,1,250,840\n", 'row 2: cell 5 has "840"'),
+    (HEADER + "1,2,1,250,840\n", "row 2 has 5 cells, but the header has 4"),
+    (HEADER.strip() + ",\n1,2,1,250,840\n", 'row 2: cell 5 has "840"'),
+    ("account,counterparty,currency,amount,reference\n1,2,840,1,250,\n", "row 2 has 6 cells, but the header has 5"),
+    ("title\r\n1,2,5.00,840\r\n" + HEADER, "row 2 looks like data, but is above the header in row 3"),
+    ('"1";"2";"a\nb";"5";"840"\n' + HEADER, "row 1 looks like data"),
+    ("hold_key," + HEADER + "a,1,2,5,840\n\n \nTERM1  ,1,2,5,840\n", 'row 5: hold_key="TERM1" has blanks around it'),
+    ("hold_key," + HEADER + '"1,23457E+15",1,2,5,840\n', "was rounded by a spreadsheet"),
+    (HEADER + "".join(f"4111111111110{number}0,2,5,840\n" for number in range(10, 16)),
+     'row 2: account="4111111111110100" has only zeros after the 15th digit'),
     (HEADER + "1,2,-5,840\n", "row 2: amount"),
     (HEADER + "4.11111E+15,2,5,840\n", "row 2: account=\"4.11111E+15\" was rounded by a spreadsheet"),
     (HEADER + "1,2,5,USD\n", "row 2: currency"),
@@ -127,6 +208,15 @@ def test_invalid_file_is_refused_without_a_cluster(tmp_path, text, message):
     run_flatlog("init", "--directory", tmp_path, "--base-port=0")
     process = load_bytes(tmp_path / "cluster.toml", text.encode())
     assert process.returncode == 1 and message in process.stderr and "nothing was booked" in process.stderr
+
+
+def test_long_numbers_that_end_in_zeros_are_accepted_with_evidence(tmp_path):
+    run_flatlog("init", "--directory", tmp_path, "--base-port=0")
+    rows = [f"4111111111110{number}0,2,5,840\n" for number in range(10, 16)]
+    for content, options in ((rows[:5] * 9, []), (rows, ["--skip-check=rounding"]),
+                             (rows * 20_000 + ["4111111111110001,2,5,840\n"], [])):
+        process = load_bytes(tmp_path / "cluster.toml", (HEADER + "".join(content)).encode(), "--check", *options)
+        assert json.loads(process.stdout)["row_count"] == len(content)
 
 
 def test_rows_keep_their_numbers_and_order_across_blocks(tmp_path):
@@ -149,7 +239,7 @@ def test_load_resumes_through_kills_of_itself_and_the_leader(open_ledger, tmp_pa
     text = "date," + HEADER + "".join(f"2027-01-09,1,2,{amount},840\n" for amount in amounts)
     (tmp_path / "clearing.csv").write_text(text, encoding="utf-16")
     command = [EXECUTABLE, "ledger", "load", tmp_path / "clearing.csv", "--config", cluster.config_path, "--json",
-               "--ignore-column=date"]
+               "--ignore-column=date", "--batch-name=monday"]
 
     def wait_for_percentage(percentage):
         deadline_s = time.monotonic() + TIMEOUT_S
@@ -174,7 +264,8 @@ def test_load_fails_once_the_cluster_stops_answering(open_ledger, tmp_path):
     cluster, ledger = open_ledger()
     (tmp_path / "clearing.csv").write_text(HEADER + "1,2,1,840\n" * 1_000_000)
     with subprocess.Popen([EXECUTABLE, "ledger", "load", tmp_path / "clearing.csv", "--config", cluster.config_path,
-                           "--timeout-ms=3000"], stderr=subprocess.PIPE, text=True) as process:
+                           "--timeout-ms=3000", "--batch-name=monday"],
+                          stderr=subprocess.PIPE, text=True) as process:
         wait_until(lambda: process.poll() is not None or ledger.get_account(2).posted)
         cluster.kill_nodes()
         assert "the same command continues it" in process.communicate(timeout=TIMEOUT_S)[1] and process.returncode == 1

@@ -1,0 +1,100 @@
+#include "cli/clearing_ids.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/checksum.h"
+#include "base/units.h"
+#include "cli/clearing_file.h"
+
+namespace flatlog {
+namespace {
+
+namespace card = ledger::card;
+
+constexpr std::size_t kPrefixRowCount = 8;
+constexpr std::size_t kChainInputBytes = 64 * kKibibyte;
+
+bool is_visible_ascii(char character) { return character > ' ' && character <= '~'; }
+
+// U+0300 to U+036F in UTF-8.
+bool starts_with_combining_mark(std::string_view text) {
+  const std::string_view bytes = text.substr(0, 2);
+  return bytes >= "\xCC\x80" && bytes <= "\xCD\xAF" && bytes.size() == 2 && (bytes[1] & 0xC0) == 0x80;
+}
+
+std::uint64_t hash_string(std::string_view text) {
+  return text.empty() ? 0 : compute_checksum(std::as_bytes(std::span(text)), 0);
+}
+
+void append_bytes(std::vector<std::byte>& output, Bytes bytes) {
+  output.insert(output.end(), bytes.begin(), bytes.end());
+}
+
+}  // namespace
+
+TextChecksums hash_text(std::string_view text, std::string& buffer) {
+  buffer.clear();
+  for (std::string_view rest = text; !rest.empty(); rest.remove_prefix(1)) {
+    if (is_visible_ascii(rest.front()) && !starts_with_combining_mark(rest.substr(1))) buffer += rest.front();
+  }
+  const std::uint64_t ascii_checksum = hash_string(buffer);
+  if (buffer.size() == text.size()) return {ascii_checksum, ascii_checksum};
+  buffer.clear();
+  for (std::string_view rest = text; !rest.empty(); rest.remove_prefix(1)) {
+    if (!rest.starts_with("\r\n")) buffer += rest.front() == '\r' ? '\n' : rest.front();
+  }
+  return {hash_string(buffer), ascii_checksum};
+}
+
+ClearingHasher::ClearingHasher(std::string batch_name) : batch_name_(std::move(batch_name)) {
+  append_bytes(chain_input_, view_bytes(card::derive_id("clearing file:" + batch_name_)));
+}
+
+void ClearingHasher::add_row(const ClearingRow& row, const RowText& text) {
+  constexpr std::size_t kTransferBytes = 4 * sizeof(std::uint64_t);
+  const std::array<std::uint64_t, 8> fields{row.account_id, row.counterparty_id,      row.amount,
+                                            row.currency,   text.trimmed_hold_id.low, text.trimmed_hold_id.high,
+                                            row.is_final,   text.checksum_sums.ascii};
+  append_bytes(chain_input_, view_bytes(fields));
+  if (chain_input_.size() >= kChainInputBytes) {
+    const card::Id digest = card::derive_id(Bytes(chain_input_));
+    chain_input_.clear();
+    append_bytes(chain_input_, view_bytes(digest));
+  }
+  const std::array<std::uint64_t, 4> exact_fields{text_checksum_, row.hold_id.low, row.hold_id.high,
+                                                  text.checksum_sums.exact};
+  text_checksum_ = compute_checksum(view_bytes(exact_fields), 0);
+  std::array<std::uint64_t, 8> row_fields = fields;
+  row_fields.back() = text.reference_checksum;
+  row_checksum_sum_ += compute_checksum(view_bytes(row_fields), 0);
+  transfer_checksum_sum_ += compute_checksum(view_bytes(fields).first(kTransferBytes), 0);
+  if (++row_count_ == kPrefixRowCount) prefix_checksum_sum_ = transfer_checksum_sum_;
+}
+
+ClearingIds ClearingHasher::get_ids() const {
+  const card::Id batch_id = card::derive_id(Bytes(chain_input_));
+  return {
+      .batch_id = batch_id,
+      .name_id = batch_name_.empty() ? std::nullopt : std::optional(card::derive_id("clearing name:" + batch_name_)),
+      .content_digest =
+          card::derive_id(fmt::format("clearing content:{}:{}:{}", batch_id.high, batch_id.low, text_checksum_)).high,
+      .rows_id = card::derive_id(fmt::format("clearing rows:{}:{}", row_count_, row_checksum_sum_)),
+      .similarity_ids = make_similarity_ids(batch_name_),
+      .unnamed_similarity_ids = make_similarity_ids("")};
+}
+
+std::vector<card::Id> ClearingHasher::make_similarity_ids(std::string_view batch_name) const {
+  const auto make_id = [&](std::string_view scope, std::uint64_t checksum_sum) {
+    return card::derive_id(fmt::format("clearing file, {}:{}:{}", scope, checksum_sum, batch_name));
+  };
+  std::vector<card::Id> ids;
+  if (prefix_checksum_sum_) ids.push_back(make_id("first rows", *prefix_checksum_sum_));
+  ids.push_back(make_id("all rows", transfer_checksum_sum_));
+  return ids;
+}
+
+}  // namespace flatlog
