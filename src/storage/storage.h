@@ -147,7 +147,7 @@ class SnapshotUnreadable : public Error {
   using Error::Error;
 };
 
-// Verifies each chunk before returning any of it.
+// Verifies each chunk before returning any of it, and the whole content before returning its last chunk.
 class SnapshotReader : public SnapshotInput {
  public:
   [[nodiscard]] virtual const SnapshotInfo& get_info() const = 0;
@@ -156,6 +156,8 @@ class SnapshotReader : public SnapshotInput {
   [[nodiscard]] virtual CodeHistory read_code_history() const { return {}; }
   // Reads at the device's full speed from now on, which can delay other users of the device.
   virtual void enable_read_ahead() {}
+  // Reads and discards the rest of the content. Throws SnapshotUnreadable if any part of the content is corrupt.
+  virtual void verify_remainder() {}
 };
 
 struct VerifyOptions {
@@ -165,8 +167,8 @@ struct VerifyOptions {
   std::function<void(SnapshotReader&)> handle_content = nullptr;
 };
 
-// Writes to the slot that does not hold the newest snapshot. Destroying it unpublished abandons it, which is also how
-// to continue after DiskFull.
+// Writes to the slot that does not hold the newest intact snapshot. Destroying it unpublished abandons it, which is
+// also how to continue after DiskFull.
 class SnapshotWriter : public SnapshotOutput {
  public:
   // These two are optional, before finish_content.
@@ -294,6 +296,9 @@ class Storage {
   // Reads once what the next start needs, because a device fault or a write through mmap causes no event. The next
   // find_deleted_file reports what is corrupt. Blocks; for any Task. Precondition: !is_read_only.
   virtual void scrub_files(const PaceCallback& pace) = 0;
+  // Restores deleted snapshot files, and durably records where the run has ended. Blocks, and throws Error.
+  // Precondition: !is_read_only, and no agent or Task runs again.
+  virtual void finish_run() {}
 
   virtual LogWriter& get_log_writer() = 0;
   virtual SnapshotStore& get_snapshot_store() = 0;

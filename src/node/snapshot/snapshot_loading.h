@@ -15,8 +15,17 @@ inline ProgressLog create_progress_log(const ReplicaView& replica, std::string_v
 
 inline void load_state(const ReplicaView& replica, SnapshotReader& reader, ReplicatedState& state) {
   reader.enable_read_ahead();
-  state.load_snapshot(reader, reader.read_term_starts(),
-                      create_progress_log(replica, "loads its snapshot", reader.get_info().size_bytes));
+  try {
+    state.load_snapshot(reader, reader.read_term_starts(),
+                        create_progress_log(replica, "loads its snapshot", reader.get_info().size_bytes));
+  } catch (const SnapshotUnreadable&) {
+    throw;
+  } catch (const std::exception&) {
+    // The cause may be a chunk of another save, which only the checksum of the whole content reveals.
+    reader.verify_remainder();
+    throw;
+  }
+  reader.verify_remainder();
 }
 
 }  // namespace flatlog

@@ -33,7 +33,7 @@ SegmentLogWriter::SegmentLogWriter(const StorageOptions& options, const StorageD
       snapshots_(snapshots),
       log_state_(log_state),
       max_batch_bytes_(get_max_batch_bytes(options, disk_.get_block_size_bytes())),
-      file_monitor_(options, devices, snapshots, log_state.statistics),
+      file_monitor_(options, devices, snapshots),
       window_(options, get_buffer_size_bytes(max_batch_bytes_, get_slot_size_bytes(disk_)), arena),
       marker_(devices.marker),
       hard_state_(options_, disk_, arena) {}

@@ -23,11 +23,8 @@ bool is_event_of_file(const FileEvent& event, std::string_view name) {
 }  // namespace
 
 ExternalWriteMonitor::ExternalWriteMonitor(const StorageOptions& options, const StorageDevices& devices,
-                                           const SnapshotSlots& snapshots, StorageStatistics& statistics)
-    : log_disk_(devices.log_disk),
-      transfer_size_bytes_(options.transfer_size_bytes),
-      snapshots_(snapshots),
-      statistics_(statistics) {
+                                           const SnapshotSlots& snapshots)
+    : log_disk_(devices.log_disk), transfer_size_bytes_(options.transfer_size_bytes), snapshots_(snapshots) {
   for (Disk* disk : {&devices.log_disk, &devices.snapshot_disk}) {
     auto* detector = dynamic_cast<ExternalWriteDetector*>(disk);
     if (detector != nullptr && std::ranges::count(detectors_, detector) == 0) detectors_.push_back(detector);
@@ -134,14 +131,14 @@ std::string ExternalWriteMonitor::find_corrupt_file(const std::function<DurableE
     };
     if (is_corrupt(state, check_segment)) {
       // Another snapshot of the same index would cover no more.
-      if (get_snapshot_index() < get_extent().last_index) ++statistics_.corrupt_read_count;
+      if (get_snapshot_index() < get_extent().last_index) snapshots_.request_repair();
       return fmt::format("{}/{}", log_disk_.get_path(), segment.name);
     }
     if (state.is_header_unchecked) restore_first_header(segment, state, get_extent().end_position);
   }
   for (std::size_t slot = 0; slot < kSnapshotSlotCount; ++slot) {
     if (is_corrupt(snapshot_states_.at(slot), [&] { return snapshots_.verify_file(slot); })) {
-      ++statistics_.corrupt_read_count;
+      snapshots_.request_repair();
       return snapshots_.get_path(slot);
     }
   }

@@ -23,8 +23,7 @@ struct DurableExtent {
 // Tracks which files other processes have written, and verifies their content.
 class ExternalWriteMonitor {
  public:
-  ExternalWriteMonitor(const StorageOptions& options, const StorageDevices& devices, const SnapshotSlots& snapshots,
-                       StorageStatistics& statistics);
+  ExternalWriteMonitor(const StorageOptions& options, const StorageDevices& devices, const SnapshotSlots& snapshots);
 
   // Precedes the first read of recovery.
   void start_watching();
@@ -76,7 +75,6 @@ class ExternalWriteMonitor {
   std::vector<ExternalWriteDetector*> detectors_;
   std::size_t transfer_size_bytes_;
   const SnapshotSlots& snapshots_;
-  StorageStatistics& statistics_;
   const std::array<std::string, kSnapshotSlotCount> snapshot_names_{get_snapshot_name(0), get_snapshot_name(1)};
   const MetadataFile* metadata_ = nullptr;
   std::uint64_t write_generation_ = 0;  // A copy, because the disk thread changes the record.

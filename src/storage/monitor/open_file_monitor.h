@@ -16,9 +16,8 @@ namespace flatlog {
 // Tracks whether the open segments and metadata file are still the files that the next start will open.
 class OpenFileMonitor {
  public:
-  OpenFileMonitor(const StorageOptions& options, const StorageDevices& devices, const SnapshotSlots& snapshots,
-                  StorageStatistics& statistics)
-      : disk_(devices.log_disk), external_writes_(options, devices, snapshots, statistics) {}
+  OpenFileMonitor(const StorageOptions& options, const StorageDevices& devices, const SnapshotSlots& snapshots)
+      : disk_(devices.log_disk), external_writes_(options, devices, snapshots) {}
 
   // Precedes the first read of recovery.
   void start_watching() { external_writes_.start_watching(); }

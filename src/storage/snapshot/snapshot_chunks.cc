@@ -26,7 +26,9 @@ ChunkReader::ChunkReader(File& file, std::size_t start_offset, const SnapshotHea
       header_(header),
       on_invalid_chunk_(std::move(on_invalid_chunk)),
       buffer_(header.chunk_size_bytes),
-      unloaded_bytes_(header.info.size_bytes) {}
+      unloaded_bytes_(header.info.size_bytes) {
+  XXH3_64bits_reset(&content_hash_);
+}
 
 template <typename Record>
 Record ChunkReader::read_slot_record() const {
@@ -73,13 +75,24 @@ void ChunkReader::load_chunk() {
   if (chunk.size() < kChecksumBytes + content_bytes ||
       load_struct<std::uint64_t>(chunk) !=
           compute_chunk_checksum(chunk.subspan(kChecksumBytes, content_bytes), header_.sequence, chunk_number_)) {
-    if (on_invalid_chunk_) on_invalid_chunk_();
-    throw SnapshotUnreadable(fmt::format("chunk {} of the snapshot of index {} is corrupt or was overwritten",
-                                         chunk_number_, header_.info.last_id.index));
+    throw_corruption(fmt::format("chunk {} of the snapshot of index {} is corrupt or was overwritten", chunk_number_,
+                                 header_.info.last_id.index));
   }
-  unread_bytes_ = chunk.subspan(kChecksumBytes, content_bytes);
+  const Bytes content = chunk.subspan(kChecksumBytes, content_bytes);
+  XXH3_64bits_update(&content_hash_, content.data(), content.size());
+  // Before version 0.5, a save reused the sequence of an interrupted one, whose chunks pass the check above.
+  if (content_bytes == unloaded_bytes_ && XXH3_64bits_digest(&content_hash_) != header_.info.checksum) {
+    throw_corruption(fmt::format("the content of the snapshot of index {} does not have the checksum in its header",
+                                 header_.info.last_id.index));
+  }
+  unread_bytes_ = content;
   unloaded_bytes_ -= content_bytes;
   ++chunk_number_;
+}
+
+void ChunkReader::throw_corruption(const std::string& message) const {
+  if (on_invalid_chunk_) on_invalid_chunk_();
+  throw SnapshotUnreadable(message);
 }
 
 ChunkWriter::ChunkWriter(File& file, std::size_t start_offset, const SnapshotHeader& header,

@@ -42,6 +42,7 @@ class ChunkReader final : public SnapshotReader {
   [[nodiscard]] CodeHistory read_code_history() const override;
   void read_bytes(MutableBytes bytes) override;
   void enable_read_ahead() override;
+  void verify_remainder() override { verify_chunks({}); }
   // Reads the remaining chunks. Throws SnapshotUnreadable for a corrupt one. `pace` may be empty.
   void verify_chunks(const PaceCallback& pace);
 
@@ -53,7 +54,9 @@ class ChunkReader final : public SnapshotReader {
     return start_offset_ + chunk_number_ * header_.chunk_size_bytes;
   }
   void load_chunk();
+  [[noreturn]] void throw_corruption(const std::string& message) const;
 
+  XXH3_state_t content_hash_{};
   File& file_;
   std::size_t start_offset_;
   SnapshotHeader header_;

@@ -12,6 +12,7 @@ namespace flatlog {
 namespace {
 
 constexpr std::size_t kMaxChunkSizeBytes = 64 * kMebibyte;
+constexpr std::uint64_t kMaxSequenceStep = std::uint64_t{1} << 32;
 constexpr const char* kStartHistoryFileName = "snapshot-executables";  // Version 0.3 accepts this prefix.
 
 bool has_valid_chunk_size(const SnapshotHeader& header, std::size_t slot_size_bytes) {
@@ -41,7 +42,12 @@ class SnapshotSlots::SlotWriter final : public SnapshotWriter {
                 std::move(before_write)),
         slots_(slots),
         contents_(contents),
-        header_slot_(get_slot_size_bytes(slots.disk_)) {}
+        header_slot_(get_slot_size_bytes(slots.disk_)) {
+    ++slots_.writer_count_;
+  }
+  ~SlotWriter() override { --slots_.writer_count_; }
+  SlotWriter(const SlotWriter&) = delete;
+  SlotWriter& operator=(const SlotWriter&) = delete;
 
   void write_bytes(Bytes bytes) override { chunks_.write_bytes(bytes); }
 
@@ -72,7 +78,6 @@ class SnapshotSlots::SlotWriter final : public SnapshotWriter {
     CHECK(is_finished_);
     // There is one writer at a time.
     CHECK_EQ(contents_.header.sequence, slots_.last_sequence_.load());
-    CHECK_NE(contents_.slot, slots_.newest_.load().slot);
     // The log before the newest snapshot may already be recycled.
     if (!allows_lower_index_ && contents_.header.info.last_id.index < slots_.get_newest_info().last_id.index) return;
     File& file = *slots_.files_.at(contents_.slot);
@@ -81,7 +86,7 @@ class SnapshotSlots::SlotWriter final : public SnapshotWriter {
     file.sync_data();
     // The file may have been truncated since find_external_damage.
     contents_.file_size_bytes = std::max(file.get_size_bytes(), chunks_.get_end_offset());
-    slots_.previous_.store(slots_.newest_.load());
+    if (contents_.slot != slots_.get_newest_slot()) slots_.previous_.store(slots_.newest_.load());
     slots_.newest_.store(contents_);
   }
 
@@ -155,6 +160,7 @@ std::string SnapshotSlots::verify_chunks(const SlotContents& contents, const Ver
     reader.verify_chunks(options.pace);
     return {};
   } catch (const SnapshotUnreadable& error) {
+    if (contents.header.sequence == get_newest_sequence()) suspect_sequence_ = contents.header.sequence;
     return error.what();
   }
 }
@@ -256,6 +262,10 @@ std::string SnapshotSlots::find_deleted_file() const {
   return {};
 }
 
+void SnapshotSlots::request_repair() const {
+  if (statistics_ != nullptr && writer_count_ == 0) ++statistics_->corrupt_read_count;
+}
+
 bool SnapshotSlots::is_newest_truncated() const {
   const SlotContents newest = newest_.load();
   return files_.at(newest.slot)->get_size_bytes() < newest.file_size_bytes;
@@ -273,7 +283,7 @@ bool SnapshotSlots::is_newest_overwritten() const {
 
 bool SnapshotSlots::restore_deleted_files() {
   // Only a new snapshot can replace a truncated or overwritten one.
-  if (statistics_ != nullptr && is_newest_lost()) ++statistics_->corrupt_read_count;
+  if (is_newest_lost()) request_repair();
   const AlignedBuffer buffer(get_chunk_size_bytes());
   bool has_restored_file = false;
   for (const std::size_t slot : {newest_.load().slot, 1 - newest_.load().slot}) {
@@ -304,7 +314,9 @@ std::unique_ptr<SnapshotReader> SnapshotSlots::open_slot(const SlotContents& con
   if (contents.header.sequence == 0) return nullptr;
   const auto count_corrupt_read = [this, sequence = contents.header.sequence] {
     // Only an older snapshot is overwritten.
-    if (statistics_ != nullptr && get_newest_sequence() == sequence) ++statistics_->corrupt_read_count;
+    if (get_newest_sequence() != sequence) return;
+    suspect_sequence_ = sequence;
+    if (statistics_ != nullptr) ++statistics_->corrupt_read_count;
   };
   return std::make_unique<ChunkReader>(*files_.at(contents.slot), get_slot_size_bytes(disk_), contents.header,
                                        count_corrupt_read);
@@ -334,14 +346,31 @@ std::unique_ptr<SnapshotWriter> SnapshotSlots::create_replacement_writer() {
   return writer;
 }
 
+// A read error may have been transient, and the log after the previous snapshot may be recycled. So the newest one is
+// given up only if it fails again.
+bool SnapshotSlots::is_previous_needed() const {
+  const SlotContents newest = newest_.load();
+  const SlotContents previous = previous_.load();
+  if (previous.header.sequence == 0) return false;
+  if (suspect_sequence_ != newest.header.sequence && !is_newest_lost()) return false;
+  if (!is_newest_overwritten() && verify_chunks(newest, {.reads_ahead = true}).empty()) return false;
+  const auto header = read_header(previous.slot);
+  return header && !is_foreign(*header);
+}
+
 std::unique_ptr<SnapshotSlots::SlotWriter> SnapshotSlots::create_slot_writer(
     std::function<void(std::size_t)> before_write) {
+  // An earlier process may have left chunks and records of an unpublished save, whose sequence no header shows.
+  last_sequence_ += std::exchange(has_created_writer_, true)
+                        ? 1
+                        : 1 + (derive_random_id(options_, last_sequence_) % kMaxSequenceStep);
   const SnapshotHeader header{.cluster_id = options_.cluster_id,
                               .replica_id = options_.replica_id,
                               .chunk_size_bytes = static_cast<std::uint32_t>(get_chunk_size_bytes()),
-                              .sequence = ++last_sequence_};
-  const std::size_t slot = 1 - newest_.load().slot;
-  previous_.store({});
+                              .sequence = last_sequence_};
+  const bool keeps_previous = is_previous_needed();
+  const std::size_t slot = keeps_previous ? get_newest_slot() : 1 - get_newest_slot();
+  if (!keeps_previous) previous_.store({});
   last_written_.store({});
   // A snapshot without its code history would pass the review of a rollback.
   if (options_.review_snapshot) clear_header(slot);

@@ -57,6 +57,8 @@ class SnapshotSlots final : public SnapshotStore {
 
   // As Storage::find_deleted_file.
   [[nodiscard]] std::string find_deleted_file() const;
+  // Requests a snapshot that repairs a corrupt file, unless one is being written. The caller repeats its check.
+  void request_repair() const;
 
   // ---- SnapshotStore ----
 
@@ -95,6 +97,8 @@ class SnapshotSlots final : public SnapshotStore {
   [[nodiscard]] bool is_newest_overwritten() const;
   [[nodiscard]] bool is_newest_lost() const { return is_newest_truncated() || is_newest_overwritten(); }
   std::unique_ptr<SnapshotReader> open_slot(const SlotContents& contents);
+  // Whether the newest snapshot is corrupt, so that the next start would load the previous one. May read all of it.
+  [[nodiscard]] bool is_previous_needed() const;
   std::unique_ptr<SlotWriter> create_slot_writer(std::function<void(std::size_t)> before_write);
 
   StorageOptions options_;
@@ -108,6 +112,9 @@ class SnapshotSlots final : public SnapshotStore {
   Seqlock<SlotContents> previous_;
   Seqlock<SlotContents> last_written_;
   std::atomic<std::uint64_t> last_sequence_ = 0;
+  bool has_created_writer_ = false;
+  std::atomic<std::size_t> writer_count_ = 0;
+  mutable std::atomic<std::uint64_t> suspect_sequence_ = 0;  // Of the last newest snapshot that failed a read.
 };
 
 }  // namespace flatlog

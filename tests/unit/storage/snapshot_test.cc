@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "storage/snapshot/snapshot_chunks.h"
 #include "support/storage_harness.h"
 
 namespace flatlog {
@@ -11,6 +12,26 @@ class SnapshotTest : public testing::Test, public StorageHarness {
  protected:
   SnapshotTest() { start_verified(); }
   SnapshotStore& get_store() { return storage->get_snapshot_store(); }
+
+  // Gives one chunk of snapshot-1 the content that it has in `old_image`, as a lost write does.
+  void revert_chunk(const DiskImage& old_image, std::size_t chunk_number) {
+    const std::size_t offset = get_slot_size_bytes(disk) + (chunk_number * options.transfer_size_bytes);
+    std::vector<std::byte> content = disk.copy_image().at("snapshot-1");
+    copy_bytes(MutableBytes(content).subspan(offset),
+               Bytes(old_image.at("snapshot-1")).subspan(offset, options.transfer_size_bytes));
+    disk.overwrite_file("snapshot-1", content);
+  }
+
+  void write_abandoned_snapshot() {
+    const auto writer = get_store().create_writer({});
+    writer->write_bytes(make_random_bytes(20'000, 0));
+    writer->finish_content(ring->get_last_id());
+  }
+
+  void read_newest_content() {
+    std::vector<std::byte> content(get_store().get_newest_info().size_bytes);
+    get_store().open_newest()->read_bytes(content);
+  }
 };
 
 TEST_F(SnapshotTest, ContentOfAnySizeRoundTrips) {
@@ -120,6 +141,76 @@ TEST_F(SnapshotTest, CorruptNewestSnapshotFallsBackToTheOlderOne) {
     EXPECT_EQ(loaded_snapshot, make_random_bytes(20'000, 30));
     EXPECT_EQ(replayed_ids, get_appended_ids(31, 100));
   }
+}
+
+TEST_F(SnapshotTest, ChunkOfAnInterruptedSaveFailsItsOwnChecksum) {
+  commit_batches(100);
+  save_snapshot(appended_ids[30]);
+  write_abandoned_snapshot();
+  const DiskImage old_image = disk.copy_image();
+  start_process();
+  save_snapshot(appended_ids[90]);
+  revert_chunk(old_image, 0);
+  std::vector<std::byte> content(1);
+  EXPECT_THROW(get_store().open_newest()->read_bytes(content), SnapshotUnreadable);
+}
+
+// Version 0.4 could write such a file.
+TEST_F(SnapshotTest, ChunkOfAnotherSaveWithTheSameSequenceFailsTheChecksumOfTheContent) {
+  commit_batches(100);
+  save_snapshot(appended_ids[30]);
+  save_snapshot(appended_ids[90]);
+  const auto header = load_struct<SnapshotHeader>(disk.copy_image().at("snapshot-1"));
+  ChunkWriter(*disk.open_file("snapshot-1"), get_slot_size_bytes(disk), header, {})
+      .write_bytes(make_random_bytes(10'000, 0));
+  EXPECT_THROW(read_newest_content(), SnapshotUnreadable);
+  EXPECT_EQ(start_process(), kVerified);
+  EXPECT_EQ(loaded_snapshot, make_random_bytes(20'000, 30));
+}
+
+TEST_F(SnapshotTest, InterruptedRepairOfTheNewestSnapshotLeavesTheOlderOne) {
+  commit_batches(100);
+  save_snapshot(appended_ids[30]);
+  const std::array<std::function<void()>, 3> faults = {[&] { disk.flip_bit("snapshot-1", 40); },
+                                                       [&] {
+                                                         disk.flip_bit("snapshot-1", 20'000);
+                                                         storage->scrub_files({});
+                                                       },
+                                                       [&] {
+                                                         disk.flip_bit("snapshot-1", 20'000);
+                                                         EXPECT_THROW(read_newest_content(), SnapshotUnreadable);
+                                                       }};
+  for (const auto& inject_fault : faults) {
+    save_snapshot(appended_ids[90]);
+    inject_fault();
+    for (int count = 0; count < 2; ++count) write_abandoned_snapshot();
+    ASSERT_EQ(start_process(), kVerified);
+    ASSERT_EQ(loaded_snapshot_id.index, 30);
+  }
+}
+
+TEST_F(SnapshotTest, FinishedRepairOfTheNewestSnapshotLeavesTheOlderOne) {
+  commit_batches(100);
+  save_snapshot(appended_ids[30]);
+  save_snapshot(appended_ids[90]);
+  disk.flip_bit("snapshot-1", 40);
+  save_snapshot(appended_ids[100]);
+  EXPECT_EQ(storage->find_deleted_file(), "");
+  EXPECT_EQ(get_store().get_previous_info().last_id.index, 30);
+  EXPECT_EQ(start_process(), kVerified);
+  EXPECT_EQ(loaded_snapshot_id.index, 100);
+}
+
+TEST_F(SnapshotTest, TransientReadErrorDoesNotCostTheNewestSnapshot) {
+  commit_batches(100);
+  save_snapshot(appended_ids[30]);
+  save_snapshot(appended_ids[90]);
+  disk.flip_bit("snapshot-1", 20'000);
+  ASSERT_THROW(read_newest_content(), SnapshotUnreadable);
+  disk.flip_bit("snapshot-1", 20'000);
+  write_abandoned_snapshot();
+  EXPECT_EQ(start_process(), kVerified);
+  EXPECT_EQ(loaded_snapshot_id.index, 90);
 }
 
 TEST_F(SnapshotTest, CorruptSnapshotWithoutAContiguousLogMeansDamaged) {
