@@ -47,8 +47,8 @@ constexpr PeerMessageType get_response_type(PeerMessageType request_type) {
   return static_cast<PeerMessageType>(static_cast<std::uint16_t>(request_type) + 1);
 }
 
-// Identifies the frame types and entry formats that a build understands: 0 for 0.1.x, 1 for 0.2, 2 for 0.3, 3 for 0.4.
-inline constexpr std::uint8_t kFeatureLevel = 3;
+// Identifies the frame types and entry formats that a build understands. Version 0.N has level N - 1.
+inline constexpr std::uint8_t kFeatureLevel = 4;
 // Frames of a lower level are refused.
 inline constexpr std::uint8_t kMinPeerFeatureLevel = 2;
 // From this level, a leader starts a slowdown of log time only with a term, and a vote has ClockAnchors and a lag.
