@@ -53,6 +53,8 @@ void print_history(std::string_view resource, HistoryArguments arguments) {
         complete_index.is_string() ? std::stoull(complete_index.get<std::string>()) : complete_index.get<Index>();
     Index& to_index = arguments.parameters.try_emplace("to_index", index).first->second;
     to_index = std::min(to_index, index);
+    Index& min_index = arguments.parameters["min_index"];
+    min_index = std::max(min_index, to_index);
   }
 }
 

@@ -43,6 +43,13 @@ std::vector<std::filesystem::path> list_segment_paths(const std::filesystem::pat
   return paths;
 }
 
+// Log time lags after an outage or a restore, so an old timestamp alone does not prove that an event is old.
+bool was_written_before(const EventSegment& segment, Nanoseconds wall_time_ns) {
+  std::error_code error;
+  const std::filesystem::file_time_type time = std::filesystem::last_write_time(segment.get_path(), error);
+  return error || std::chrono::file_clock::to_sys(time).time_since_epoch() < std::chrono::nanoseconds(wall_time_ns);
+}
+
 }  // namespace
 
 // The slice with a partition's next event, in memory or in a file. It has neither at the partition's end.
@@ -77,6 +84,12 @@ struct EventStore::SliceSource {
     }
     return true;
   }
+
+  // The same for the whole slice.
+  [[nodiscard]] bool visit_slice(PartitionIndex partition, Offset offset, const Visitor& visit_event) const {
+    return visit_events(offset, {slice.start_position, static_cast<std::uint32_t>(slice.size_bytes), partition},
+                        visit_event);
+  }
 };
 
 EventStore::EventStore(EventStoreOptions options) : options_(std::move(options)) {
@@ -91,6 +104,8 @@ EventStore::EventStore(EventStoreOptions options) : options_(std::move(options))
   if (options_.retention_bytes == 0) options_.retention_bytes = std::filesystem::space(options_.directory).capacity / 2;
   load_identity();
   load_segments();
+  origin_ = segments_.empty() ? create_origin(options_.directory) : load_origin(options_.directory);
+  stream_id_ = origin_.stream_id;
   writer_ = std::jthread([this](const std::stop_token& stop_token) { run_writer(stop_token); });
 }
 
@@ -190,7 +205,9 @@ void EventStore::run_writer(const std::stop_token& stop_token) try {
     if (stop_token.stop_requested()) return;
     const std::uint64_t flush_count = requested_flush_count_;
     const bool has_started = !segments_.empty();
+    const auto origin = std::exchange(is_origin_unsaved_, false) ? std::optional(origin_) : std::nullopt;
     lock.unlock();
+    if (origin) save_origin(options_.directory, *origin);
     if (has_started) {
       apply_retention();  // First, since a full volume would stop the write.
       write_pending_blocks();
@@ -237,7 +254,8 @@ void EventStore::apply_retention() {
   const auto delete_expired_segments = [&] {
     const Nanoseconds min_timestamp_ns = LinuxClock().get_wall_ns() - options_.retention_ns;
     while (segments_.size() > 1 && (stored_bytes_ > options_.retention_bytes ||
-                                    segments_[1]->get_first_header().previous.timestamp_ns < min_timestamp_ns)) {
+                                    (segments_[1]->get_first_header().previous.timestamp_ns < min_timestamp_ns &&
+                                     was_written_before(*segments_.front(), min_timestamp_ns)))) {
       std::unique_lock lock(mutex_);
       const std::shared_ptr<EventSegment> oldest = std::move(segments_.front());
       segments_.pop_front();
@@ -284,13 +302,60 @@ BlockHeader EventStore::get_last_header() const {
 PartitionRange EventStore::get_range(PartitionIndex partition) const {
   const std::scoped_lock lock(mutex_);
   CHECK(!segments_.empty());
-  return {segments_.front()->get_first_header().slices.at(partition).start_offset,
-          get_newest_header().slices[partition].end_offset};
+  return {get_start_offset(partition), get_newest_header().slices[partition].end_offset};
+}
+
+Offset EventStore::get_start_offset(PartitionIndex partition) const {
+  const Offset offset = segments_.front()->get_first_header().slices.at(partition).start_offset;
+  return offset == origin_.first_offset ? std::min(offset, origin_.start_offsets[partition]) : offset;
+}
+
+Index EventStore::find_origin_index() const {
+  const std::scoped_lock lock(mutex_);
+  if (segments_.empty()) return 0;
+  // A deleted event raises the start offset, so the origin is the lowest.
+  const Offset offset =
+      std::ranges::min(segments_.front()->get_first_header().slices, {}, &Slice::start_offset).start_offset;
+  return offset != 0 && offset % kMaxEventsPerEntry == 0 ? (offset / kMaxEventsPerEntry) - 1 : 0;
+}
+
+void EventStore::lower_start_offsets(Index index, std::span<const Offset> end_offsets) {
+  CHECK_EQ(end_offsets.size(), get_partition_count());
+  const std::scoped_lock lock(mutex_);
+  const StreamOrigin previous = origin_;
+  if (std::exchange(origin_.first_offset, get_offset_after(index)) != get_offset_after(index)) {
+    origin_.start_offsets.fill(origin_.first_offset);
+  }
+  std::ranges::transform(end_offsets, origin_.start_offsets, origin_.start_offsets.begin(), std::ranges::min);
+  is_origin_unsaved_ |= origin_ != previous;
+}
+
+std::vector<Offset> EventStore::find_end_offsets(Index index) const {
+  const Offset limit = get_offset_after(index);
+  std::vector<Offset> end_offsets;
+  for (PartitionIndex partition = 0; partition < get_partition_count(); ++partition) {
+    const PartitionRange range = get_range(partition);
+    Offset& end_offset = end_offsets.emplace_back(std::min(range.end_offset, limit));
+    if (const auto source = range.end_offset > limit ? find_slice(partition, limit) : std::nullopt) {
+      end_offset = source->slice.start_offset;
+      std::ignore = source->visit_slice(partition, 0, [&](const Event& event, const EventLocation& /*location*/) {
+        if (event.offset < limit) end_offset = event.offset + 1;
+        return event.offset < limit;
+      });
+    }
+    // This store may itself know the end from a peer.
+    const std::scoped_lock lock(mutex_);
+    if (end_offset <= origin_.first_offset) end_offset = std::min(end_offset, origin_.start_offsets[partition]);
+    end_offset = std::min(end_offset, limit);
+  }
+  return end_offsets;
 }
 
 std::optional<EventStore::SliceSource> EventStore::find_slice(PartitionIndex partition, Offset offset) const {
   std::unique_lock lock(mutex_);
-  if (offset >= durable_header_.slices.at(partition).end_offset) {
+  if (offset < get_start_offset(partition)) return std::nullopt;
+  offset = std::max(offset, segments_.front()->get_first_header().slices[partition].start_offset);
+  if (offset >= durable_header_.slices[partition].end_offset) {
     const auto block = std::ranges::partition_point(
         pending_blocks_, [&](const auto& pending) { return pending->header.slices[partition].end_offset <= offset; });
     if (block == pending_blocks_.end()) return SliceSource{};
@@ -299,11 +364,15 @@ std::optional<EventStore::SliceSource> EventStore::find_slice(PartitionIndex par
   const auto next = std::ranges::partition_point(segments_, [&](const auto& segment) {
     return segment->get_first_header().slices[partition].start_offset <= offset;
   });
-  if (next == segments_.begin()) return std::nullopt;
   SliceSource source{.segment = *std::prev(next)};
   lock.unlock();
   source.stored = source.segment->find_slice(partition, offset);
-  if (!source.stored) return std::nullopt;
+  if (!source.stored) {
+    // The retention removes a segment from segments_ before it deletes the file.
+    lock.lock();
+    if (std::ranges::find(segments_, source.segment) == segments_.end()) return std::nullopt;
+    throw CorruptEvents(fmt::format("{} is missing", source.segment->get_path().native()));
+  }
   source.slice = source.stored->slice;
   return source;
 }
@@ -311,8 +380,7 @@ std::optional<EventStore::SliceSource> EventStore::find_slice(PartitionIndex par
 bool EventStore::read_events(PartitionIndex partition, Offset offset, const Visitor& visit_event) const {
   while (const std::optional<SliceSource> source = find_slice(partition, offset)) {
     const Slice& slice = source->slice;
-    const EventLocation location{slice.start_position, static_cast<std::uint32_t>(slice.size_bytes), partition};
-    if (slice.size_bytes == 0 || !source->visit_events(offset, location, visit_event)) return true;
+    if (slice.size_bytes == 0 || !source->visit_slice(partition, offset, visit_event)) return true;
     offset = slice.end_offset;
   }
   return false;
@@ -342,7 +410,7 @@ std::optional<Event> EventStore::find_event_by_time(PartitionIndex partition, Na
     return !result;
   };
   // The retention can delete the segment during the search.
-  for (Offset previous_start_offset = ~Offset{0};;) {
+  for (;;) {
     std::unique_lock lock(mutex_);
     const auto next = std::partition_point(segments_.begin() + 1, segments_.end(), [&](const auto& segment) {
       return segment->get_first_header().previous.timestamp_ns < timestamp_ns;
@@ -351,9 +419,6 @@ std::optional<Event> EventStore::find_event_by_time(PartitionIndex partition, Na
     lock.unlock();
     const Offset offset = get_offset_after(segment->find_index_before(timestamp_ns));
     if (read_events(partition, offset, visit_event)) return result;
-    if (std::exchange(previous_start_offset, offset) == offset) {
-      throw CorruptEvents(fmt::format("{} or a later file was deleted", segment->get_path().native()));
-    }
   }
 }
 

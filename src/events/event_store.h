@@ -9,6 +9,7 @@
 
 #include "base/units.h"
 #include "events/event_segment.h"
+#include "events/stream_origin.h"
 
 namespace flatlog::events {
 
@@ -61,12 +62,19 @@ class EventStore {
   void check_writer() const;
   // The store has all that a leader had committed at this monotonic time.
   void set_up_to_date_time_ns(Nanoseconds time_ns) { up_to_date_time_ns_ = time_ns; }
+  // Takes the result of a peer's find_end_offsets(index). Any thread may call it.
+  void lower_start_offsets(Index index, std::span<const Offset> end_offsets);
 
   [[nodiscard]] const StoreIdentity& get_identity() const { return identity_; }
   [[nodiscard]] PartitionIndex get_partition_count() const {
     return static_cast<PartitionIndex>(identity_.partition_count);
   }
+  // See StreamOrigin.
+  [[nodiscard]] std::uint64_t get_stream_id() const { return stream_id_; }
   [[nodiscard]] StoreStatus get_status() const;
+  // Returns the index after which the stream started, while a partition's start offset is only a bound that follows
+  // from it. Otherwise returns 0.
+  [[nodiscard]] Index find_origin_index() const;
   [[nodiscard]] Nanoseconds get_up_to_date_time_ns() const { return up_to_date_time_ns_; }
   // Whether it was up to date within the last 10 s.
   [[nodiscard]] bool is_current() const;
@@ -83,17 +91,21 @@ class EventStore {
   [[nodiscard]] bool read_event(Offset offset, const EventLocation& location, const Visitor& visit_event) const;
   // Returns the partition's first retained event at or after `timestamp_ns`, without its key and value.
   [[nodiscard]] std::optional<Event> find_event_by_time(PartitionIndex partition, Nanoseconds timestamp_ns) const;
+  // Returns, by partition, an offset from which it has no event up to the entry at `index`. That is the lowest one if
+  // the store covers the entry. Precondition: `index` is at most the last one.
+  [[nodiscard]] std::vector<Offset> find_end_offsets(Index index) const;
 
  private:
   struct SliceSource;
 
   void load_identity();
   void load_segments();
-  // Precondition: mutex_ is locked.
+  // Precondition for both: mutex_ is locked.
+  [[nodiscard]] Offset get_start_offset(PartitionIndex partition) const;
   [[nodiscard]] const BlockHeader& get_newest_header() const {
     return pending_blocks_.empty() ? durable_header_ : pending_blocks_.back()->header;
   }
-  // Returns nullopt if `offset` is not retained.
+  // Returns nullopt if the retention has deleted the event at `offset`, or it precedes the stream.
   [[nodiscard]] std::optional<SliceSource> find_slice(PartitionIndex partition, Offset offset) const;
   void run_writer(const std::stop_token& stop_token);
   void write_pending_blocks();
@@ -103,6 +115,7 @@ class EventStore {
   EventStoreOptions options_;
   FileDescriptor directory_lock_;
   StoreIdentity identity_;
+  std::uint64_t stream_id_ = 0;
   std::atomic<Nanoseconds> up_to_date_time_ns_ = 0;
   Nanoseconds segment_start_time_ns_ = 0;  // Monotonic.
 
@@ -113,6 +126,8 @@ class EventStore {
   std::deque<std::shared_ptr<EventSegment>> segments_;
   std::deque<std::shared_ptr<const EventBlock>> pending_blocks_;
   BlockHeader durable_header_;
+  StreamOrigin origin_;
+  bool is_origin_unsaved_ = false;
   std::uint64_t pending_bytes_ = 0;
   std::uint64_t stored_bytes_ = 0;
   std::uint64_t appended_event_count_ = 0;

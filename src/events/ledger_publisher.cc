@@ -41,7 +41,6 @@ struct ExpiryBody {
 
 // What a command names. A malformed command names nothing.
 struct CommandKeys : LookupKeys {
-  std::optional<AccountId> counterparty_id;
   bool closes_version_2_hold = false;
 };
 
@@ -207,7 +206,7 @@ LookupKeys get_lookup_keys(const Event& event) {
   if (header.kind == EventKind::kExpiry) keys.hold_id = load_struct<ExpiryBody>(body).hold_id;
   if (header.kind == EventKind::kCommand) {
     const CommandKeys command_keys = decode_keys(body.subspan(header.result_size_bytes));
-    keys = {.id = command_keys.id, .hold_id = command_keys.hold_id};
+    keys = {.id = command_keys.id, .hold_id = command_keys.hold_id, .counterparty_id = command_keys.counterparty_id};
   }
   if (header.has_account_id != 0) keys.account_id = header.account_id;
   return keys;

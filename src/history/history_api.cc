@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "events/ledger_publisher.h"
 #include "json/json_integer.h"
 #include "os/linux_clock.h"
 #include "service/connection_server.h"
@@ -122,8 +123,12 @@ HistoryRequest parse_request(std::string_view target) {
   }
   if (const auto cursor = parameters.take_number("cursor", 0, ~Offset{0} - 1)) {
     request.required_offset = std::min(*cursor, request.required_offset.value_or(*cursor));
+    // The previous page was complete up to the cursor, and this instance may be behind the one that served it.
+    request.min_index = std::max(request.min_index, std::min(*cursor / kMaxEventsPerEntry, request.to_index));
     if (query.is_descending) {
       query.end_offset = std::min(query.end_offset, *cursor + 1);
+      // Only the first page has the newest events, and min_index is all that is known about its complete_index.
+      request.to_index = std::min(request.to_index, request.min_index);
     } else {
       query.first_offset = std::max(query.first_offset, *cursor);
     }
@@ -136,8 +141,7 @@ HistoryRequest parse_request(std::string_view target) {
 void apply_time_range(HistoryRequest& request, const events::EventStore& store) {
   HistoryQuery& query = request.query;
   const auto find_offset = [&](Nanoseconds time_ns) {
-    const auto partition =
-        events::compute_partition(events::view_text(std::to_string(query.key.low)), store.get_partition_count());
+    const auto partition = events::compute_account_partition(query.key.low, store.get_partition_count());
     return store.find_event_by_time(partition, time_ns).value_or(Event{.offset = query.end_offset}).offset;
   };
   if (request.to_time_ns) query.end_offset = std::min(query.end_offset, find_offset(*request.to_time_ns + 1));

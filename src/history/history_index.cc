@@ -37,6 +37,7 @@ struct ShardRecord {
   std::uint64_t format_version = kFormatVersion;
   std::uint64_t store_id = 0;
   Index complete_index = 0;
+  std::uint64_t stream_id = 0;  // Version 0.4 stores none.
 };
 
 template <typename T>
@@ -101,9 +102,7 @@ rocksdb::Options make_options(const RetentionFilter& filter) {
   return options;
 }
 
-bool matches_query(const Event& event, const HistoryQuery& query) {
-  const events::LookupKeys keys = events::get_lookup_keys(event);
-  if (query.account_id && keys.account_id != query.account_id) return false;
+bool has_query_key(const events::LookupKeys& keys, const HistoryQuery& query) {
   if (query.kind == KeyKind::kAccount) return keys.account_id == query.key.low;
   return (query.kind == KeyKind::kId ? keys.id : keys.hold_id) == query.key;
 }
@@ -114,13 +113,11 @@ class HistoryIndex::Implementation {
  public:
   Implementation(std::filesystem::path directory, const EventStore& store)
       : directory_(std::move(directory)), store_(store) {
-    rocksdb::DB* database = nullptr;
-    check_status(rocksdb::DB::Open(make_options(filter_), directory_, &database));
-    database_.reset(database);
-    // The store may have lost events that were indexed, and computes them again.
-    const Index stored_index = store.get_status().last.index;
-    for (std::size_t shard = 0; shard < kShardCount; ++shard) {
-      complete_indexes_[shard] = std::min(read_complete_index(shard), stored_index);
+    if (!open_database()) {
+      log_message(LogLevel::kInfo, "rebuilding {}, because the stored events have another start", directory_.native());
+      database_.reset();
+      check_status(rocksdb::DestroyDB(directory_, make_options(filter_)));
+      CHECK(open_database());
     }
     for (std::size_t shard = 0; shard < kShardCount; ++shard) {
       threads_[shard] =
@@ -152,19 +149,28 @@ class HistoryIndex::Implementation {
 
     std::size_t event_count = 0;
     const auto visit_candidate = [&](const Event& event, const EventLocation& /*location*/) {
-      if (!matches_query(event, query)) return true;
-      visit_event(event);
-      ++event_count;
+      const events::LookupKeys keys = events::get_lookup_keys(event);
+      if (!has_query_key(keys, query)) return true;
+      if (!query.account_id || keys.account_id == query.account_id) {
+        visit_event(event);
+        ++event_count;
+      } else if (keys.counterparty_id == query.account_id) {
+        std::ignore =
+            store_.read_events(events::compute_account_partition(*query.account_id, store_.get_partition_count()),
+                               event.offset + 1, [&](const Event& credit, const EventLocation& /*location*/) {
+                                 visit_event(credit);
+                                 ++event_count;
+                                 return false;
+                               });
+      }
       return true;
     };
     for (std::size_t count = 0; iterator->Valid(); query.is_descending ? iterator->Prev() : iterator->Next()) {
       const Offset offset = get_key_offset(iterator->key());
       if (offset < first_offset || offset >= query.end_offset) break;
       if (event_count == query.max_event_count || count++ == kMaxCandidateCount) return offset;
-      if (!store_.read_event(offset, load_slice<EventLocation>(iterator->value()), visit_candidate) &&
-          offset >= get_first_retained_offset(store_)) {
-        throw_error("the file with the event at offset {} was deleted; restart the instance", offset);
-      }
+      // The caller compares its range with the retained one afterwards.
+      std::ignore = store_.read_event(offset, load_slice<EventLocation>(iterator->value()), visit_candidate);
     }
     check_status(iterator->status());
     return std::nullopt;
@@ -188,16 +194,36 @@ class HistoryIndex::Implementation {
     return {kind, compute_checksum(view_bytes(key), store_.get_identity().store_id), __builtin_bswap64(offset)};
   }
 
-  [[nodiscard]] Index read_complete_index(std::size_t shard) const {
+  // Returns false if the keys locate the events of an earlier stream.
+  [[nodiscard]] bool open_database() {
+    rocksdb::DB* database = nullptr;
+    check_status(rocksdb::DB::Open(make_options(filter_), directory_, &database));
+    database_.reset(database);
+    for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+      const ShardRecord record = read_shard_record(shard);
+      if (record.stream_id != store_.get_stream_id()) return false;
+      // The store may have lost events that were indexed, and computes them again.
+      complete_indexes_[shard] = std::min(record.complete_index, store_.get_status().last.index);
+    }
+    return true;
+  }
+
+  [[nodiscard]] ShardRecord make_shard_record(Index complete_index) const {
+    return {.store_id = store_.get_identity().store_id,
+            .complete_index = complete_index,
+            .stream_id = store_.get_stream_id()};
+  }
+
+  [[nodiscard]] ShardRecord read_shard_record(std::size_t shard) const {
     std::string value;
     const rocksdb::Status status = database_->Get({}, view_slice(IndexKey{.hash = shard}), &value);
-    if (status.IsNotFound()) return 0;
+    if (status.IsNotFound()) return make_shard_record(0);
     check_status(status);
     const auto record = load_extended_struct<ShardRecord>(events::view_text(value));
     if (record.format_version != kFormatVersion || record.store_id != store_.get_identity().store_id) {
       throw_error("{} belongs to another event store or version; delete it to rebuild it", directory_.native());
     }
-    return record.complete_index;
+    return record;
   }
 
   void run_shard(std::size_t shard, const std::stop_token& stop_token) {
@@ -236,12 +262,10 @@ class HistoryIndex::Implementation {
       return true;
     };
     for (std::size_t partition = shard; partition < store_.get_partition_count(); partition += kShardCount) {
-      if (store_.read_events(static_cast<events::PartitionIndex>(partition), events::get_offset_after(previous_index),
-                             add_event)) {
-        continue;
+      if (!store_.read_events(static_cast<events::PartitionIndex>(partition), events::get_offset_after(previous_index),
+                              add_event)) {
+        return;  // The retention has deleted them, so the next call starts later.
       }
-      if (store_.get_status().first.index > previous_index) return;  // The next call starts later.
-      throw_error("a file with the events after index {} was deleted; restart the instance", previous_index);
     }
     // In key order, each insertion starts at the previous one. That helps most with the large writes of a backlog.
     std::ranges::sort(rows, {}, [](const auto& row) {
@@ -250,7 +274,7 @@ class HistoryIndex::Implementation {
     });
     rocksdb::WriteBatch batch;
     for (const auto& [key, location] : rows) check_status(batch.Put(view_slice(key), view_slice(location)));
-    const ShardRecord record{.store_id = store_.get_identity().store_id, .complete_index = last_index};
+    const ShardRecord record = make_shard_record(last_index);
     check_status(batch.Put(view_slice(IndexKey{.hash = shard}), view_slice(record)));
     rocksdb::WriteOptions options;
     options.disableWAL = true;

@@ -49,6 +49,7 @@ def test_lookups_equal_the_stream_after_a_kill_and_a_rebuild(start_cluster, crea
     events = [record.event for record in records if "is_counterparty" not in record.event]
     statement = [record.event for record in records if record.key == b"1"]
     repeated_id = next(event["id"] for event in events if event.get("is_repeat") and "id" in event)
+    credit = next(event for event in statement if "is_counterparty" in event)
     bounds = ("--to", last_index, "--min-index", last_index)
     summary = {"first_index": 1, "complete_index": last_index, "next_cursor": None}
 
@@ -58,7 +59,9 @@ def test_lookups_equal_the_stream_after_a_kill_and_a_rebuild(start_cluster, crea
         assert read_history(instance, "message", repeated_id, *bounds)[0] == [
             event for event in events if event.get("id") == repeated_id]
         assert read_history(instance, "hold", 2, "--account", 3, *bounds)[0] == [
-            event for event in events if event.get("hold_id") == "2" and event["account"] == 3]
+            record.event for record in records if record.event.get("hold_id") == "2" and record.key == b"3"]
+        assert read_history(instance, "message", credit["id"], "--account", 1, *bounds)[0] == [
+            event for event in statement if event.get("id") == credit["id"]]
         assert read_history(instance, "message", 2**128 - 1, *bounds) == ([], summary)
         instance.stop()
         shutil.rmtree(instance.directory / "history")
@@ -86,6 +89,34 @@ def test_range_that_is_not_covered_is_an_error(start_cluster, create_instance):
                    "/accounts/1?limit=1&limit=2", '/accounts/1?"\\=1', "/messages/1?from_time_ns=1"):
         status, body = fetch_page(instance, target)
         assert (status, body["error"]) == (400, "invalid_request")
+
+
+def test_cursor_fails_on_an_instance_that_is_behind_and_claims_no_newer_events(start_cluster, create_instance):
+    cluster = start_cluster()
+    current, behind = start_history(create_instance(cluster)), start_history(create_instance(cluster))
+    behind.wait_for_index(execute_commands(cluster, make_deposits(1) * 10)).stop()
+    start_history(behind, "--no-follow")
+    current.wait_for_index(execute_commands(cluster, make_deposits(1) * 20), "history_complete_index")
+    first_page = fetch_page(current, "/accounts/1?order=desc&limit=5")[1]
+    target = f"/accounts/1?order=desc&cursor={first_page['next_cursor']}"
+    assert fetch_page(behind, target)[0] == 503
+
+    current.wait_for_index(execute_commands(cluster, make_deposits(1)), "history_complete_index")
+    last_page = fetch_page(current, target)[1]
+    assert len(last_page["events"]) == 25 and last_page["complete_index"] <= first_page["complete_index"]
+
+
+@pytest.mark.parametrize("repairs_with_history", [True, False])
+def test_index_is_rebuilt_after_a_repair_that_starts_earlier(start_cluster, create_instance, repairs_with_history):
+    cluster = start_cluster()
+    last_index = execute_commands(cluster, make_deposits(1) * 100)
+    instance = start_history(create_instance(cluster), "--from", 50)
+    instance.wait_for_index(last_index, "history_complete_index").stop()
+    for path in instance.directory.glob("*.events"):
+        path.unlink()
+    start_history(instance) if repairs_with_history else instance.start()
+    instance.wait_for_index(last_index, "events_durable_index").kill()
+    assert len(read_history(start_history(instance), "account", 1, "--min-index", last_index)[0]) == 100
 
 
 def test_tls_needs_the_subscriber_role(start_cluster, create_instance):

@@ -58,6 +58,13 @@ void append_durable_blocks(TestEventStore& test, int block_count) {
   }
 }
 
+void expire_segment_files(TestEventStore& test) {
+  for (const fs::path& path : list_segments(test)) {
+    fs::last_write_time(path, fs::file_time_type::clock::now() - std::chrono::hours(2));
+  }
+  test.store->flush_blocks();
+}
+
 void expect_retained_events(const TestEventStore& test, Random& random) {
   const StoreStatus status = test.store->get_status();
   for (PartitionIndex partition = 0; partition < TestEventStore::kPartitionCount; ++partition) {
@@ -135,9 +142,13 @@ TEST(EventStoreTest, AgeRetentionDeletesOnlyOlderEvents) {
   test.start_time_ns -= 7200 * kSecond;
   append_durable_blocks(test, 10);
   const Index old_index = test.store->get_status().last.index;
+  // The files are new, as when log time lags.
+  EXPECT_EQ(test.store->get_status().first.index, 0U);
+  expire_segment_files(test);
   EXPECT_EQ(list_segments(test).size(), 1U);
   test.start_time_ns += 7200 * kSecond;
   append_durable_blocks(test, 10);
+  expire_segment_files(test);
   EXPECT_GT(list_segments(test).size(), 1U);
   EXPECT_THAT(test.store->get_status().first.index, testing::AllOf(testing::Gt(0U), testing::Le(old_index)));
 }
@@ -155,6 +166,41 @@ TEST(EventStoreTest, DamageAndMissingFilesAreErrors) {
   EXPECT_THAT([&] { std::ignore = test.read_events(0, 0); }, ThrowsMessage<CorruptEvents>(HasSubstr("damaged in")));
   EXPECT_THAT([&] { std::ignore = test.read_events(0, offset); },
               ThrowsMessage<CorruptEvents>(HasSubstr("is missing")));
+}
+
+TEST(EventStoreTest, FileThatDisappearsWhileTheStoreIsOpenIsDamage) {
+  TestEventStore test({.retention_bytes = 800 * kKibibyte});
+  append_durable_blocks(test, 30);
+  const fs::path path = list_segments(test).at(1);
+  fs::remove(path);
+  const auto reports_missing_file = ThrowsMessage<CorruptEvents>(HasSubstr(path.native() + " is missing"));
+  EXPECT_THAT([&] { std::ignore = test.read_events(0, 0); }, reports_missing_file);
+  const Nanoseconds time_ns = test.get_position(std::stoull(path.stem()) + 10).timestamp_ns;
+  EXPECT_THAT([&] { std::ignore = test.store->find_event_by_time(0, time_ns); }, reports_missing_file);
+}
+
+TEST(EventStoreTest, NewStoreHasAGapExactlyBeforeThePeersEndOffsets) {
+  TestEventStore peer;
+  append_durable_blocks(peer, 2);
+  peer.append_entries(30);
+  for (Index origin_index = 1; origin_index <= 90; ++origin_index) {
+    SCOPED_TRACE(origin_index);
+    TestEventStore test;
+    test.store->start_stream(test.get_position(origin_index));
+    test.append_entries(20);
+    ASSERT_EQ(test.store->find_origin_index(), origin_index);
+    const std::vector<Offset> end_offsets = peer.store->find_end_offsets(origin_index);
+    test.store->lower_start_offsets(origin_index, end_offsets);
+    test.store->flush_blocks();
+    test.reopen_store();
+    ASSERT_EQ(test.store->find_end_offsets(origin_index), end_offsets);
+    for (PartitionIndex partition = 0; partition < TestEventStore::kPartitionCount; ++partition) {
+      const std::vector<OwnedEvent> earlier_events = test.get_expected_events(partition, 0, origin_index);
+      const Offset offset = earlier_events.empty() ? 0 : earlier_events.back().offset + 1;
+      ASSERT_EQ(test.read_events(partition, offset), test.get_expected_events(partition, offset, origin_index + 20));
+      ASSERT_TRUE(offset == 0 || !test.read_events(partition, offset - 1));
+    }
+  }
 }
 
 TEST(EventStoreTest, DamagedHeaderBeforeTheLastBlockIsNotTruncated) {
