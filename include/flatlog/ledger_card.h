@@ -1,4 +1,4 @@
-// The card commands of ledger version 3, and their byte layouts. See docs/guide/ledger.md.
+// The card commands of the ledger, and their byte layouts. See docs/guide/ledger.md.
 #pragma once
 
 #include <algorithm>
@@ -43,7 +43,7 @@ constexpr std::uint32_t get_row_number(Id row_id) noexcept { return static_cast<
 // The values continue those of ledger::Operation. The Request fields that are not listed must be 0.
 enum class Operation : std::uint8_t {
   // Commands.
-  kSetAccount = 7,  // account_id, version, currency, credit_limit, status.
+  kSetAccount = 7,  // account_id, version, currency, credit_limit, status, expected_next_version.
   // The three messages have id, origin_time_s, flags, currency, account_id, amount and hold_id.
   kHold = 8,    // Also timeout_s. Adds amount to the hold.
   kAdjust = 9,  // Also timeout_s. amount is the hold's new total.
@@ -76,6 +76,8 @@ struct Request {
   std::uint32_t version = 0;
   Amount credit_limit = 0;
   AccountStatus status = AccountStatus::kActive;
+  // If it is not 0, it must be the account's version plus 1. For settings that were read, if `version` skips some.
+  std::uint32_t expected_next_version = 0;
 
   bool operator==(const Request&) const = default;
   [[nodiscard]] constexpr bool has_flag(std::uint8_t flag) const noexcept { return (flags & flag) != 0; }
@@ -90,7 +92,7 @@ struct EncodedRequest {
   AccountId account_id = 0;
   Id hold_id{};
   Amount amount_or_credit_limit = 0;
-  Id id{};
+  Id id{};                     // Or expected_next_version.
   std::uint64_t argument = 0;  // counterparty_id, timeout_s or status.
 
   bool operator==(const EncodedRequest&) const = default;
@@ -117,7 +119,7 @@ constexpr EncodedRequest encode_request(const Request& request) noexcept {
           .account_id = request.account_id,
           .hold_id = request.hold_id,
           .amount_or_credit_limit = is_set_account ? request.credit_limit : request.amount,
-          .id = request.id,
+          .id = is_set_account ? Id{request.expected_next_version} : request.id,
           .argument = is_set_account ? static_cast<std::uint64_t>(request.status) : argument};
 }
 

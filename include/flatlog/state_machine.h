@@ -119,6 +119,10 @@ class StateMachine {
   // apply_settings, at the log entry that raises the version, and before load_snapshot. It may skip versions.
   virtual void apply_version(StateMachineVersion /*version*/) {}
 
+  // Called after apply_version at the entry that sets or raises the version, with a random value from that entry, such
+  // as for a hash key. Only readers of the log can learn it. Save it in snapshots.
+  virtual void apply_version_secret(std::uint64_t /*secret*/) {}
+
   // For a state machine that compares times in commands with log time, which can be far behind the wall clocks after an
   // outage or a restore. Returns the last value of apply_wall_clock_lag, 0 at first, or nullopt to receive none.
   [[nodiscard]] virtual std::optional<Nanoseconds> get_wall_clock_lag() const { return std::nullopt; }

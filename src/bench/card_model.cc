@@ -138,7 +138,8 @@ CardModel::MessageOutcome CardModel::evaluate_message(const card::EncodedRequest
     hold.captured += amount;
     hold.remaining -= (request.flags & card::kFinal) != 0 ? hold.remaining : std::min(hold.remaining, amount);
   } else {
-    const std::int64_t start_s = (time_ns_ + kSecond - 1) / kSecond;
+    const std::int64_t start_s =
+        std::max<std::int64_t>((time_ns_ + kSecond - 1) / kSecond, request.origin_time_or_version);
     hold.deadline_s = std::max(hold.deadline_s, start_s + static_cast<std::int64_t>(request.argument));
     hold.remaining += amount;
   }

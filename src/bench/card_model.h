@@ -19,10 +19,10 @@ struct CardModelOptions {
   std::uint64_t max_packed_holds = 0;
 };
 
-// Every party of a message exists and is active, every hold has a timeout, no amount overflows, no id conflicts, and
-// the table never fills. No origin time is ahead of the wall clocks, so none is too new, whatever the lag of log time.
-// Only `captured` keeps a hold from fitting a packed row. The ledger has had no other accounts, unless none of the
-// model's holds expires.
+// Every party of a message exists and is active, every hold has a timeout, no amount overflows, no id conflicts, a
+// repeat or reversal has `force` exactly if its original has, and the table never fills. No origin time is ahead of the
+// wall clocks, so none is too new, whatever the lag of log time. Only `captured` keeps a hold from fitting a packed
+// row. The ledger has had no other accounts, unless none of the model's holds expires.
 class CardModel {
  public:
   explicit CardModel(const CardModelOptions& options);

@@ -51,7 +51,8 @@ void report_result(const CardArguments& arguments, const Completion& completion,
   }
 }
 
-// set_account replaces all settings, so those without an option are read first. The version detects a change between.
+// set_account replaces all settings, so those without an option are read first. A change between gets
+// stale_version.
 void complete_account_settings(CardArguments& arguments, BlockingClient& client) {
   card::Request& fields = arguments.fields;
   const Completion completion =
@@ -72,6 +73,26 @@ void complete_account_settings(CardArguments& arguments, BlockingClient& client)
                            fields.credit_limit == account->credit_limit && fields.status == account->status;
     fields.version = account->version + (is_repeat ? 0 : 1);
   }
+  const bool copies_setting = !arguments.has_option("--credit-limit") || !arguments.has_option("--status");
+  const bool skips_version = fields.version > std::uint64_t{account->version} + 1;
+  fields.expected_next_version = copies_setting && skips_version ? account->version + 1 : 0;
+}
+
+// Reads the account again after a concurrent change whose version is below this one's.
+Completion send_set_account(CardArguments& arguments, BlockingClient& client) {
+  while (true) {
+    complete_account_settings(arguments, client);
+    const Completion completion = send_request(client, arguments.fields, arguments.request.get_timeout_ns());
+    const auto result = card::decode_result(completion.get_result());
+    if (!result || arguments.fields.expected_next_version == 0) return completion;
+    if (result->code == ledger::ResultCode::kMalformedRequest) {
+      throw_error(
+          "--version {} skips a version of account {}; until every member is upgraded, that needs both --credit-limit "
+          "and --status",
+          arguments.fields.version, arguments.fields.account_id);
+    }
+    if (result->code != ledger::ResultCode::kStaleVersion) return completion;
+  }
 }
 
 void generate_message_id(card::Request& fields) {
@@ -87,7 +108,8 @@ void run_card_request(CardArguments arguments) {
   card::Request& fields = arguments.fields;
   load_ledger_config(arguments.request.config_path);
   BlockingClient client(arguments.request.config_path, {arguments.request.certificate_name});
-  if (fields.operation == Operation::kSetAccount) complete_account_settings(arguments, client);
+  if (fields.operation == Operation::kSetAccount)
+    return report_result<ResultType>(arguments, send_set_account(arguments, client), client);
   if (is_message(fields.operation) && !arguments.has_option("--id") && !arguments.has_option("--key")) {
     if (fields.has_flag(card::kReverse) || arguments.has_option("--origin-time")) {
       throw_error("--reverse and --origin-time need the message's --key or --id");

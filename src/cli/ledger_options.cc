@@ -50,12 +50,13 @@ const char* explain_card_decline(ledger::ResultCode code) {
     case kStaleVersion:
       return "--version must be above the account's, which `flatlog ledger get-account` shows";
     case kIdConflict:
-      return "an earlier message with this id and origin time had other fields";
+      return "an earlier message with this id and origin time had other fields, or had --force and its reversal lacks "
+             "it";
     case kIdTooOld:
       return "the origin time is too long ago; `flatlog tail --results` shows whether an earlier attempt was applied";
     case kIdTooNew:
-      return "the origin time is over 60 s ahead of the replicas' clocks; use seconds since the Unix epoch, and check "
-             "the clocks";
+      return "the origin time is over 60 s ahead of log time; use seconds since the Unix epoch, and check the clocks "
+             "in `flatlog status`, then repeat the message";
     case kIdsFull:
     case kBatchesFull:
     case kHoldsFull:

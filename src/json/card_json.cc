@@ -41,6 +41,8 @@ void append_card_request(fmt::memory_buffer& output, const card::Request& reques
   append_json_field(output, "account", request.account_id);
   if (request.operation == card::Operation::kSetAccount) {
     append_account_settings(output, request.version, request.currency, request.credit_limit, request.status);
+    if (request.expected_next_version != 0)
+      append_json_field(output, "expected_next_version", request.expected_next_version);
     return;
   }
   const bool is_post = request.operation == card::Operation::kPost;

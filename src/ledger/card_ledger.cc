@@ -77,12 +77,12 @@ HoldResult CardLedger::get_hold(const Request& query) const {
 }
 
 OutcomeResult CardLedger::get_outcome(const Request& query) const {
-  if (window_.is_too_old(query.origin_time_s, get_time())) return {.code = kIdTooOld};
+  if (is_too_old(query.origin_time_s)) return {.code = kIdTooOld};
   const RowAddress address = table_.find_row(make_outcome_key(query.origin_time_s, query.id));
   if (address == kNoRow) return {.code = kUnknownMessage};
   const auto outcome = table_.get_row<OutcomeRow>(address);
   return {.outcome_code = outcome.get_code(),
-          .applied_amount = outcome.applied_amount,
+          .applied_amount = outcome.get_applied_amount(),
           .original_index = outcome.get_index()};
 }
 
@@ -104,6 +104,10 @@ Nanoseconds CardLedger::get_next_deadline() const {
     const std::int64_t window_end_s = window_.get_removal_time_s(table_.get_first_origin_time_s(), get_time());
     deadline_s = std::min(deadline_s, window_end_s + kIdleRemovalDelayS);
   }
+  if (table_.get_deferred_count() != 0) {
+    deadline_s =
+        std::min(deadline_s, table_.get_first_deferred_time_s() + settings_.id_retention_s + kIdleRemovalDelayS);
+  }
   return deadline_s == CardTable::kNoDeadlineS ? kNoDeadline : deadline_s * kSecond;
 }
 
@@ -111,16 +115,37 @@ Nanoseconds CardLedger::get_next_deadline() const {
   const IdWindow::Time time = get_time();
   if (get_earliest_deadline_s() <= time.now_s) expire_rows();
   window_.advance_time(time);
+  const bool has_finished = remove_outcomes(time);
+  if (table_.get_deferred_count() != 0) [[unlikely]] {
+    return remove_deferred_outcomes(time);  // Any command can take their space.
+  }
+  // A deadline that saturates can be overdue from the start.
+  if (has_finished && time.now_s < std::min(get_earliest_deadline_s(), IdWindow::kMaxTimeS))
+    idle_end_ns_ = (time.now_s + 1) * kSecond;
+}
+
+// Returns whether no outcome is left to remove in this second.
+bool CardLedger::remove_outcomes(const IdWindow::Time& time) {
   for (std::size_t count = 0; count < kMaxOutcomeRemovalsPerEntry; ++count) {
     const std::int64_t origin_time_s = table_.get_first_origin_time_s();
-    if (table_.get_outcome_count() == 0 || !window_.may_remove_outcome(origin_time_s, time)) {
-      // A deadline that saturates can be overdue from the start.
-      if (time.now_s < std::min(get_earliest_deadline_s(), IdWindow::kMaxTimeS))
-        idle_end_ns_ = (time.now_s + 1) * kSecond;
-      return;
+    if (table_.get_outcome_count() == 0 || !window_.may_remove_outcome(origin_time_s, time)) return true;
+    // Its deletion would refuse its origin time for good, although the wall clocks may be wrong and return to it.
+    if (!window_.is_too_old(origin_time_s) && has_space_for_deferred_outcomes()) [[unlikely]] {
+      table_.defer_first_outcome();
+      continue;
     }
     window_.record_removal(origin_time_s, time);
     table_.remove_first_outcome();
+  }
+  return false;
+}
+
+[[gnu::noinline]] void CardLedger::remove_deferred_outcomes(const IdWindow::Time& time) {
+  for (std::size_t count = 0; count < kMaxOutcomeRemovalsPerEntry && table_.get_deferred_count() != 0; ++count) {
+    const std::int64_t origin_time_s = table_.get_first_deferred_time_s();
+    if (!window_.is_too_old(origin_time_s) && has_space_for_deferred_outcomes()) return;
+    window_.record_removal(origin_time_s, time);
+    table_.remove_first_deferred_outcome();
   }
 }
 
@@ -162,15 +187,18 @@ HoldRecord CardLedger::make_hold_record(const HoldRow& hold) const {
 
 void CardLedger::save_snapshot(SnapshotView& view, SnapshotOutput& output, const CardTable::SavedLayout& layout,
                                HeldSum& held_sum) const {
+  const StateMachineVersion version = view.read_value(version_);
+  if (version >= 4) write_integer(output, view.read_value(fingerprint_key_));
   view.read_value(window_).save_snapshot(output);
-  table_.save_snapshot(view, output, layout, held_sum);
+  table_.save_snapshot(view, output, version, layout, held_sum);
   packed_.save_snapshot(view, output, held_sum);
 }
 
 void CardLedger::load_snapshot(SnapshotInput& input, HeldSum& held_sum) {
   idle_end_ns_ = 0;
+  fingerprint_key_ = version_ >= 4 ? read_integer(input, "fingerprint_key", ~std::uint64_t{0}) : 0;
   window_.load_snapshot(input, get_time());
-  table_.load_snapshot(input, settings_.max_card_records, accounts_.get_account_count(), held_sum);
+  table_.load_snapshot(input, version_, settings_.max_card_records, accounts_.get_account_count(), held_sum);
   packed_.load_snapshot(input, get_now_s(), accounts_.get_account_count(), held_sum);
 }
 

@@ -36,6 +36,7 @@ class CardLedger {
         table_(local_settings.max_card_records, tables),
         packed_(local_settings.max_packed_holds, tables) {
     tables.add_value(window_);
+    tables.add_value(fingerprint_key_);
   }
 
   // Call after each change of the constructor's `settings`.
@@ -60,6 +61,10 @@ class CardLedger {
     window_.set_lag_s(lag_s);
     idle_end_ns_ = 0;
   }
+  // Only the first call has an effect, because the outcomes depend on the key.
+  void set_fingerprint_key(std::uint64_t secret) {
+    if (fingerprint_key_ == 0) fingerprint_key_ = secret | 1;
+  }
   [[nodiscard]] Nanoseconds get_next_deadline() const;
   void prefetch_commands(std::span<const Bytes> commands) const {
     prefetch_requests(commands, {accounts_, table_, packed_, version_2_holds_});
@@ -74,6 +79,7 @@ class CardLedger {
   void load_snapshot(SnapshotInput& input, HeldSum& held_sum);
   void clear_state() {
     window_ = {};
+    fingerprint_key_ = 0;
     idle_end_ns_ = 0;
     table_.clear_rows();
     packed_.clear_rows();
@@ -81,10 +87,11 @@ class CardLedger {
 
   // The records that a request cannot use, or 0 in a cluster that sends no card commands.
   [[nodiscard]] std::size_t get_record_count() const {
-    if (table_.get_row_count() == 0) return 0;
+    const std::size_t used_count = table_.get_row_count() - table_.get_deferred_count();
+    if (used_count == 0) return 0;
     const std::size_t capacity = settings_.max_card_records;
-    return std::min(capacity, table_.get_row_count() +
-                                  count_reserved_records(Priority::kRequest, capacity, count_holds_without_record()));
+    return std::min(capacity,
+                    used_count + count_reserved_records(Priority::kRequest, capacity, count_holds_without_record()));
   }
   [[nodiscard]] std::size_t get_packed_count() const { return packed_.get_row_count(); }
   template <typename Visitor>
@@ -141,8 +148,9 @@ class CardLedger {
   void apply_set_account(const Request& request, ResultBuffer buffer);
   void apply_message(const Request& request, Index index, ResultBuffer buffer);
   Decision apply_online_message(Message& message);
+  [[nodiscard]] OutcomeRow create_outcome(const Message& message, const CardKey& key, const Effect& effect) const;
   Decision apply_repeat(Message& message, RowAddress address);
-  ResultCode undo_message(Message& message, Amount applied_amount);
+  ResultCode undo_message(Message& message, const OutcomeRow& outcome);
   Decision apply_batch_row(Message& message);
   [[nodiscard]] bool has_space(const Message& message, const Effect& effect, std::size_t new_record_count) const;
   void apply_effect(Message& message, const Effect& effect);
@@ -162,6 +170,8 @@ class CardLedger {
   [[nodiscard]] OutcomeResult get_outcome(const Request& query) const;
   [[nodiscard]] BatchResult get_batch(const Request& query) const;
 
+  bool remove_outcomes(const IdWindow::Time& time);
+  void remove_deferred_outcomes(const IdWindow::Time& time);
   void expire_rows();
   void expire_row(RowAddress address);
   void expire_packed_row(PackedAddress address);
@@ -169,6 +179,13 @@ class CardLedger {
 
   [[nodiscard]] std::int64_t get_now_s() const { return now_ns_ / kSecond; }
   [[nodiscard]] IdWindow::Time get_time() const { return {get_now_s(), settings_.id_retention_s}; }
+  [[nodiscard]] bool is_too_old(std::int64_t origin_time_s) const {
+    return window_.is_too_old(origin_time_s) || (version_ < 4 && window_.is_between_windows(origin_time_s, get_time()));
+  }
+  // No message is refused while at most half of the records are used.
+  [[nodiscard]] bool has_space_for_deferred_outcomes() const {
+    return version_ >= 4 && table_.get_row_count() <= settings_.max_card_records / 2;
+  }
   // Returns CardTable::kNoDeadlineS if there is no hold or batch.
   [[nodiscard]] std::int64_t get_earliest_deadline_s() const {
     const std::int64_t deadline_s = table_.get_earliest_deadline_s();
@@ -190,6 +207,7 @@ class CardLedger {
   CardTable table_;
   PackedTable packed_;
   IdWindow window_;
+  std::uint64_t fingerprint_key_ = 0;
   Nanoseconds idle_end_ns_ = 0;         // Before this log time, run_timers would do nothing.
   std::size_t ample_unused_count_ = 0;  // With this many unused records, every message has space.
 };

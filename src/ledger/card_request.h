@@ -36,7 +36,9 @@ constexpr const char* find_encoding_error(const EncodedRequest& request) {
   switch (request.operation) {
     case Operation::kSetAccount:
       if (request.argument > static_cast<unsigned>(AccountStatus::kClosed)) return "status is unknown";
-      return request.flags != 0 || request.id != Id{} || request.hold_id != Id{} ? kUnusedFieldError : nullptr;
+      return request.flags != 0 || request.id.low >> 32 != 0 || request.id.high != 0 || request.hold_id != Id{}
+                 ? kUnusedFieldError
+                 : nullptr;
     case Operation::kGetHold:
       used_fields.hold_id = request.hold_id;
       [[fallthrough]];
@@ -80,7 +82,8 @@ constexpr Request expand_request(const EncodedRequest& encoded) {
             .currency = encoded.currency,
             .version = encoded.origin_time_or_version,
             .credit_limit = encoded.amount_or_credit_limit,
-            .status = static_cast<AccountStatus>(encoded.argument)};
+            .status = static_cast<AccountStatus>(encoded.argument),
+            .expected_next_version = static_cast<std::uint32_t>(encoded.id.low)};
   }
   const bool is_post = encoded.operation == Operation::kPost;
   return {.operation = encoded.operation,

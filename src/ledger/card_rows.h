@@ -70,16 +70,19 @@ struct BatchRow {
 };
 
 // The fingerprint's low part is in the low bits of `id`, which is the key's. Its high part is split between the high
-// bits of `index_word` and the tag, whose low bits are the code.
+// bits of `index_word` and the tag, whose low bits are the code. In an outcome that version 4 recorded, the top bit of
+// `amount_word` is set, and kForcedBit replaces the fingerprint's lowest bit.
 struct OutcomeRow {
   static constexpr unsigned kIndexBits = 52;  // For 100 years of 1,400,000 entries/s.
   static constexpr unsigned kCodeBits = 5;
   static constexpr Index kMaxOriginalIndex = (Index{1} << kIndexBits) - 1;
   static constexpr std::uint32_t kCodeMask = (1U << kCodeBits) - 1;
+  static constexpr std::uint64_t kVersion4Bit = kMaxBalance + 1;
+  static constexpr std::uint64_t kForcedBit = 1;
   static_assert(kResultCodeCount <= kCodeMask + 1 && Fingerprint::kHighBits == (64 - kIndexBits) + (30 - kCodeBits));
 
   Id id;
-  Amount applied_amount;
+  std::uint64_t amount_word;
   std::uint64_t index_word;
   std::uint32_t tag;
   std::uint32_t origin_time_s;
@@ -100,7 +103,21 @@ struct OutcomeRow {
     return {id.low & Fingerprint::kLowMask,
             std::uint64_t{(tag & kTagPayloadMask) >> kCodeBits} << (64 - kIndexBits) | index_word >> kIndexBits};
   }
+  [[nodiscard]] bool has_fingerprint(const Fingerprint& fingerprint) const {
+    const std::uint64_t ignored_bit = is_version_4() ? kForcedBit : 0;
+    const auto [low, high] = get_fingerprint();
+    return (low | ignored_bit) == (fingerprint.low | ignored_bit) && high == fingerprint.high;
+  }
+  [[nodiscard]] Amount get_applied_amount() const { return amount_word & ~kVersion4Bit; }
+  [[nodiscard]] bool is_version_4() const { return (amount_word & kVersion4Bit) != 0; }
+  // Whether a forced post has had this outcome. Precondition: is_version_4().
+  [[nodiscard]] bool is_forced() const { return (id.low & kForcedBit) != 0; }
+
   void set_code(ResultCode code) { tag = (tag & ~kCodeMask) | static_cast<unsigned>(code); }
+  void set_version_4(bool is_forced) {
+    amount_word |= kVersion4Bit;
+    id.low = (id.low & ~kForcedBit) | (is_forced ? kForcedBit : 0);
+  }
 };
 
 // Both copy field by field, so that a row stays in registers. A copy through the stack stalls store forwarding.

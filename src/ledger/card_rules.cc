@@ -15,6 +15,16 @@ bool is_request_for_funds(const Request& request) {
   return request.operation != Operation::kAdjust && !request.has_flag(kForce);
 }
 
+bool is_forced_post(const Request& request) {
+  return request.operation == Operation::kPost && request.has_flag(kForce);
+}
+
+// A message of the role `authorizer` that has no effect does not decide a post of the role `clearing`.
+bool replaces_outcome(const Request& request, const OutcomeRow& outcome) {
+  return is_forced_post(request) && !request.has_flag(kReverse) && outcome.is_version_4() && !outcome.is_forced() &&
+         outcome.get_code() != kOk;
+}
+
 Amount subtract_saturated(Amount left, Amount right) { return left - std::min(left, right); }
 Amount add_saturated(Amount left, Amount right) { return left + std::min(right, ~left); }
 
@@ -27,8 +37,10 @@ Amount add_saturated(Amount left, Amount right) { return left + std::min(right, 
   if (!is_command(encoded.operation) || find_encoding_error(encoded) != nullptr) return 0;
   if (is_message(encoded.operation)) [[likely]] {
     apply_message(expand_request(encoded), index, buffer);
-  } else {
+  } else if (version_ >= 4 || encoded.id == Id{}) {
     apply_set_account(expand_request(encoded), buffer);
+  } else {
+    return 0;
   }
   return sizeof(Result);
 }
@@ -44,6 +56,8 @@ void CardLedger::apply_set_account(const Request& request, ResultBuffer buffer) 
                            request.currency == account.currency && request.credit_limit == account.credit_limit &&
                            request.status == account.status;
     result = is_repeat ? Decision{.flags = kIsRepeat} : Decision{.code = kStaleVersion};
+  } else if (request.expected_next_version != 0 && request.expected_next_version != account.version + 1) {
+    result.code = kStaleVersion;
   } else if (subtract_saturated(request.credit_limit, account.credit_limit) > account.get_max_credit()) {
     result.code = kBalanceOverflow;
   } else if (slot == kNoAccount && accounts_.get_account_count() >= settings_.max_accounts) {
@@ -77,46 +91,66 @@ void CardLedger::apply_message(const Request& request, Index index, ResultBuffer
 
 CardLedger::Decision CardLedger::apply_online_message(Message& message) {
   const Request& request = message.request;
-  if (window_.is_too_old(request.origin_time_s, get_time())) return {.code = kIdTooOld};
+  if (is_too_old(request.origin_time_s)) return {.code = kIdTooOld};
   const CardKey key = make_outcome_key(request.origin_time_s, request.id);
-  if (const RowAddress address = table_.find_row(key); address != kNoRow) return apply_repeat(message, address);
-  // Only now, because the message may have been applied before the wall clocks stepped back.
-  if (window_.is_too_new(request.origin_time_s, get_time())) return {.code = kIdTooNew};
+  const RowAddress address = table_.find_row(key);
+  const bool is_new = address == kNoRow;
+  if (!is_new && !replaces_outcome(request, table_.get_row<OutcomeRow>(address))) return apply_repeat(message, address);
+  // Only now, because the message may have been applied before the wall clocks stepped.
+  if (window_.is_too_new(request.origin_time_s, get_time()) ||
+      window_.is_between_windows(request.origin_time_s, get_time())) {
+    return {.code = kIdTooNew};
+  }
 
   const bool is_reversal = request.has_flag(kReverse);
   const Effect effect = is_reversal ? Effect{.code = kReversed} : evaluate_message(message);
-  if (!has_space(message, effect, 1)) return {.code = kIdsFull};
+  if (!has_space(message, effect, is_new ? 1 : 0)) return {.code = kIdsFull};
   apply_effect(message, effect);
-  table_.add_outcome(OutcomeRow::create_row(key,
-                                            compute_fingerprint(request, message.index & OutcomeRow::kMaxOriginalIndex),
-                                            effect.code, effect.applied_amount, message.index));
+  const OutcomeRow outcome = create_outcome(message, key, effect);
+  is_new ? table_.add_outcome(outcome) : table_.replace_outcome(address, outcome);
   return {.code = is_reversal ? kOk : effect.code,
           .applied_amount = effect.applied_amount,
           .original_index = message.index};
 }
 
-// Applies a message whose id has the outcome at `address`.
+OutcomeRow CardLedger::create_outcome(const Message& message, const CardKey& key, const Effect& effect) const {
+  const Fingerprint fingerprint =
+      compute_fingerprint(message.request, message.index & OutcomeRow::kMaxOriginalIndex, fingerprint_key_);
+  auto outcome = OutcomeRow::create_row(key, fingerprint, effect.code, effect.applied_amount, message.index);
+  if (version_ >= 4) outcome.set_version_4(is_forced_post(message.request));
+  return outcome;
+}
+
+// Applies a message whose id has the outcome at `address`. An outcome keeps the rules of the version that recorded it.
 CardLedger::Decision CardLedger::apply_repeat(Message& message, RowAddress address) {
+  const Request& request = message.request;
   auto outcome = table_.get_row<OutcomeRow>(address);
-  if (outcome.get_fingerprint() != compute_fingerprint(message.request, outcome.get_index())) {
+  const bool is_version_4 = outcome.is_version_4();
+  const bool lacks_force =
+      is_version_4 && outcome.is_forced() && request.has_flag(kReverse) && !request.has_flag(kForce);
+  if (lacks_force || !outcome.has_fingerprint(
+                         compute_fingerprint(request, outcome.get_index(), is_version_4 ? fingerprint_key_ : 0))) {
     return {.code = kIdConflict};
   }
   const ResultCode code = outcome.get_code();
-  Decision result{.flags = kIsRepeat, .applied_amount = outcome.applied_amount, .original_index = outcome.get_index()};
-  if (!message.request.has_flag(kReverse)) {
+  Decision result{
+      .flags = kIsRepeat, .applied_amount = outcome.get_applied_amount(), .original_index = outcome.get_index()};
+  if (!request.has_flag(kReverse)) {
     result.code = code;
     if (code != kOk) result.applied_amount = 0;
   } else if (code != kReversed) {
-    const ResultCode undo_code = code == kOk ? undo_message(message, outcome.applied_amount) : kOk;
+    const ResultCode undo_code = code == kOk ? undo_message(message, outcome) : kOk;
     if (undo_code != kOk) return {.code = undo_code};
     outcome.set_code(kReversed);
-    table_.replace_outcome(address, outcome);
     result.flags = 0;
   }
+  if (is_version_4 && is_forced_post(request)) outcome.set_version_4(/*is_forced=*/true);
+  table_.replace_outcome(address, outcome);
   return result;
 }
 
-ResultCode CardLedger::undo_message(Message& message, Amount applied_amount) {
+ResultCode CardLedger::undo_message(Message& message, const OutcomeRow& outcome) {
+  const Amount applied_amount = outcome.get_applied_amount();
   // The parties of an applied message exist, so its fingerprint collides with this one's.
   if (message.account_slot == kNoAccount || message.counterparty_slot == kNoAccount) return kIdConflict;
   if (message.request.operation == Operation::kHold) {
@@ -128,11 +162,11 @@ ResultCode CardLedger::undo_message(Message& message, Amount applied_amount) {
   const Account& account = accounts_.get_account(message.account_slot);
   const Account& counterparty = accounts_.get_account(message.counterparty_slot);
   if (!message.request.has_flag(kForce)) {
-    // Without force, a reversal debits only an account that an unforced post could debit.
     if (account.currency != counterparty.currency && account.currency != 0 && counterparty.currency != 0) {
       return kCurrencyMismatch;
     }
-    if (counterparty.status != AccountStatus::kActive) {
+    // A sender can find collisions of version 3's fingerprint, and so name any counterparty.
+    if (!outcome.is_version_4() && counterparty.status != AccountStatus::kActive) {
       return counterparty.status == AccountStatus::kClosed ? kAccountClosed : kAccountFrozen;
     }
     // Otherwise an authorizer could spend the amount from the counterparty, and then take it back too, without limit.
@@ -259,11 +293,13 @@ HoldRow CardLedger::compute_hold(const Message& message, Amount amount) const {
     const Amount remaining = subtract_saturated(amount, hold.captured);
     hold.remaining = request.has_flag(kForce) ? remaining : std::min(remaining, hold.remaining);
   }
+  // While log time lags, a later step to the wall clocks must not shorten the hold.
+  const Nanoseconds start_ns = version_ >= 4 ? std::max(now_ns_, request.origin_time_s * kSecond) : now_ns_;
   if (!message.hold.is_open()) {
     const std::uint64_t default_timeout_s = (settings_.default_hold_timeout_ms + 999) / 1000;
-    hold.deadline_s = make_deadline_s(now_ns_, request.timeout_s != 0 ? request.timeout_s : default_timeout_s);
+    hold.deadline_s = make_deadline_s(start_ns, request.timeout_s != 0 ? request.timeout_s : default_timeout_s);
   } else if (request.operation == Operation::kHold && request.timeout_s != 0) {
-    hold.deadline_s = std::max(hold.deadline_s, make_deadline_s(now_ns_, request.timeout_s));
+    hold.deadline_s = std::max(hold.deadline_s, make_deadline_s(start_ns, request.timeout_s));
   }
   return hold;
 }

@@ -5,7 +5,7 @@
 namespace flatlog::ledger::card {
 namespace {
 
-constexpr std::size_t kPartialPageCount = 3;  // The end of the timed rows, and both ends of the outcomes.
+constexpr std::size_t kPartialPageCount = 5;  // The end of the timed rows, and both ends of the two queues.
 // 7.1 bytes of index per row. With the row's 40 and the tree's 0.6, a record takes less than 48.
 constexpr std::size_t kEntriesPerBucket = 9;
 constexpr std::size_t kPrefetchGroupCount = 8;
@@ -17,6 +17,7 @@ CardTable::CardTable(std::size_t capacity, TableSet& tables)
       rows_(pool_.get_page_count() * kPageRowCount, tables),
       timed_(pool_, tables),
       outcomes_(pool_, tables),
+      deferred_(pool_, tables),
       deadlines_(capacity / kGroupRowCount + 1, tables),
       index_(capacity, tables.get_memory(), kEntriesPerBucket) {}
 
@@ -49,11 +50,17 @@ void CardTable::prefetch_earliest_groups(const AccountTable& accounts) {
   prefetch_end_ = {deadline_s, groups.back()};
 }
 
+void CardTable::defer_first_outcome() {
+  const CardRow row = get_row(outcomes_.get_address(0));
+  remove_first_outcome();
+  append_row(deferred_, row);
+}
+
 // Prefetches the buckets of the next group of outcomes to remove, and the rows of the group after it. Each group is in
 // one page. Its misses overlap only within one short loop.
-void CardTable::prefetch_first_outcomes() const {
+void CardTable::prefetch_first_outcomes(const PagedSequence& outcomes) const {
   const auto get_rows = [&](std::size_t offset) {
-    return rows_.get_rows().subspan(outcomes_.get_address(offset), kRemovalGroupCount);
+    return rows_.get_rows().subspan(outcomes.get_address(offset), kRemovalGroupCount);
   };
   for (const CardRow& row : get_rows(kRemovalGroupCount - 1)) prefetch_bucket(row.get_outcome_key());
   prefetch_lines(std::as_bytes(get_rows(2 * kRemovalGroupCount - 1)));

@@ -16,7 +16,8 @@ namespace flatlog::ledger::card {
 
 // The open card holds, batches and outcomes, which share one capacity, one array of rows and one index. Holds and
 // batches are the *timed* rows: a dense list with the earliest deadline of each group in a tree. Outcomes are a FIFO
-// queue. The order of both depends only on the sequence of calls. journal/card-tables.md has the design.
+// queue, from which they can move to a second one, of *deferred* outcomes. The order of all depends only on the
+// sequence of calls. journal/card-tables.md has the design.
 class CardTable {
  public:
   static constexpr std::size_t kMaxCapacity = 4'290'000'000;
@@ -26,7 +27,10 @@ class CardTable {
 
   [[nodiscard]] std::size_t get_timed_count() const { return timed_.get_count(); }
   [[nodiscard]] std::size_t get_outcome_count() const { return outcomes_.get_count(); }
-  [[nodiscard]] std::size_t get_row_count() const { return get_timed_count() + get_outcome_count(); }
+  [[nodiscard]] std::size_t get_deferred_count() const { return deferred_.get_count(); }
+  [[nodiscard]] std::size_t get_row_count() const {
+    return get_timed_count() + get_outcome_count() + get_deferred_count();
+  }
 
   template <typename RowType = CardRow>
   [[nodiscard]] RowType get_row(RowAddress address) const {
@@ -63,7 +67,11 @@ class CardTable {
   [[nodiscard]] std::int64_t get_first_origin_time_s() const {
     return get_outcome_count() == 0 ? kNoDeadlineS : rows_[outcomes_.get_address(0)].time_s;
   }
-  void remove_first_outcome();
+  void remove_first_outcome() { remove_first_row(outcomes_); }
+  void defer_first_outcome();
+  // Precondition of both: there is a deferred outcome.
+  [[nodiscard]] std::int64_t get_first_deferred_time_s() const { return rows_[deferred_.get_address(0)].time_s; }
+  void remove_first_deferred_outcome() { remove_first_row(deferred_); }
 
   // The first cache miss of a lookup. Returns the hash for one of the next two.
   std::uint64_t prefetch_bucket(const CardKey& key) const { return index_.prefetch_bucket(compute_hash(key)); }
@@ -80,11 +88,14 @@ class CardTable {
   struct SavedLayout {
     PagedSequence::SavedPages timed;
     PagedSequence::SavedPages outcomes;
+    PagedSequence::SavedPages deferred;
   };
   // Releases the rows that save_snapshot does not read.
   [[nodiscard]] SavedLayout read_layout(SnapshotView& view) const;
-  void save_snapshot(SnapshotView& view, SnapshotOutput& output, const SavedLayout& layout, HeldSum& held_sum) const;
-  void load_snapshot(SnapshotInput& input, std::size_t max_row_count, std::size_t account_count, HeldSum& held_sum);
+  void save_snapshot(SnapshotView& view, SnapshotOutput& output, StateMachineVersion version, const SavedLayout& layout,
+                     HeldSum& held_sum) const;
+  void load_snapshot(SnapshotInput& input, StateMachineVersion version, std::size_t max_row_count,
+                     std::size_t account_count, HeldSum& held_sum);
   void clear_rows();
 
  private:
@@ -115,13 +126,14 @@ class CardTable {
     const std::uint64_t hash = compute_hash(key);
     index_.erase_entry(hash, find_index_entry(hash, address));
   }
+  void remove_first_row(PagedSequence& outcomes);
   void replace_timed_row(RowAddress address, const CardRow& row);
   void lower_group_deadline(std::size_t group, std::int64_t deadline_s) {
     if (deadline_s < deadlines_.get_deadline(group)) deadlines_.set_deadline(group, deadline_s);
   }
   void remove_deadline(std::size_t position, std::int64_t deadline_s);
   void prefetch_earliest_groups(const AccountTable& accounts);
-  void prefetch_first_outcomes() const;
+  void prefetch_first_outcomes(const PagedSequence& outcomes) const;
 
   void index_loaded_rows(SnapshotInput& input, const PagedSequence& sequence);
 
@@ -129,6 +141,7 @@ class CardTable {
   RowArray<CardRow> rows_;
   PagedSequence timed_;
   PagedSequence outcomes_;
+  PagedSequence deferred_;
   DeadlineTree deadlines_;  // By group of timed_, in seconds.
   HashIndex index_;
   IdHasher hasher_;
@@ -176,11 +189,11 @@ inline void CardTable::remove_deadline(std::size_t position, std::int64_t deadli
   deadlines_.set_deadline(group, earliest_s);
 }
 
-inline void CardTable::remove_first_outcome() {
-  const RowAddress address = outcomes_.get_address(0);
+inline void CardTable::remove_first_row(PagedSequence& outcomes) {
+  const RowAddress address = outcomes.get_address(0);
   erase_index_entry(rows_[address].get_outcome_key(), address);
-  outcomes_.remove_first_row();
-  if (address % kRemovalGroupCount == 0) prefetch_first_outcomes();
+  outcomes.remove_first_row();
+  if (address % kRemovalGroupCount == 0) prefetch_first_outcomes(outcomes);
 }
 
 }  // namespace flatlog::ledger::card

@@ -9,6 +9,7 @@ namespace flatlog::ledger::card {
 namespace {
 
 constexpr std::uint64_t kMaxTimeS = std::numeric_limits<std::uint32_t>::max();
+constexpr std::uint64_t kVersion4Code = OutcomeRow::kCodeMask + 1;  // Added to the code of such an outcome.
 
 CardRow decode_timed_row(const Row<6>& cells, std::size_t account_count) {
   const auto& [id_low, id_high, first_value, second_value, tag, deadline_s] = cells;
@@ -32,8 +33,10 @@ CardRow decode_timed_row(const Row<6>& cells, std::size_t account_count) {
   return row;
 }
 
-CardRow decode_outcome(const Row<7>& cells) {
-  const auto& [id_low, id_high, origin_time_s, fingerprint, code, applied_amount, index] = cells;
+CardRow decode_outcome(const Row<7>& cells, StateMachineVersion version) {
+  const auto& [id_low, id_high, origin_time_s, fingerprint, code_cell, applied_amount, index] = cells;
+  const bool is_version_4 = version >= 4 && code_cell >= kVersion4Code;
+  const std::uint64_t code = code_cell - (is_version_4 ? kVersion4Code : 0);
   check_maximum("origin_time_s", origin_time_s, kMaxTimeS);
   check_maximum("fingerprint", fingerprint, (std::uint64_t{1} << Fingerprint::kHighBits) - 1);
   check_maximum("code", code, kResultCodeCount - 1);
@@ -41,26 +44,40 @@ CardRow decode_outcome(const Row<7>& cells) {
   check_maximum("original_index", index, OutcomeRow::kMaxOriginalIndex);
   const CardKey key =
       make_outcome_key(static_cast<std::uint32_t>(origin_time_s), {id_low & ~Fingerprint::kLowMask, id_high});
-  return convert_row<CardRow>(OutcomeRow::create_row(key, {id_low & Fingerprint::kLowMask, fingerprint},
-                                                     static_cast<ResultCode>(code), applied_amount, index));
+  auto row = OutcomeRow::create_row(key, {id_low & Fingerprint::kLowMask, fingerprint}, static_cast<ResultCode>(code),
+                                    applied_amount, index);
+  if (is_version_4) row.set_version_4((id_low & OutcomeRow::kForcedBit) != 0);
+  return convert_row<CardRow>(row);
+}
+
+void write_outcomes(SnapshotOutput& output, RowScanner<CardRow>& scanner, const PagedSequence::SavedPages& outcomes) {
+  write_integer(output, outcomes.row_count);
+  write_rows<7>(output, outcomes.row_count, [&](std::size_t offset) {
+    const auto row = convert_row<OutcomeRow>(outcomes.read_row(scanner, offset));
+    const std::uint64_t code = static_cast<unsigned>(row.get_code()) + (row.is_version_4() ? kVersion4Code : 0);
+    return Row<7>{
+        row.id.low,     row.id.high, row.origin_time_s, row.get_fingerprint().high, code, row.get_applied_amount(),
+        row.get_index()};
+  });
 }
 
 }  // namespace
 
 CardTable::SavedLayout CardTable::read_layout(SnapshotView& view) const {
   view.release_table(deadlines_.get_leaves());
-  SavedLayout layout{timed_.read_pages(view), outcomes_.read_pages(view)};
+  SavedLayout layout{timed_.read_pages(view), outcomes_.read_pages(view), deferred_.read_pages(view)};
   std::vector<bool> is_used(pool_.get_page_count());
   for (const PagePool::Page page : layout.timed.pages) is_used[page] = true;
   for (const PagePool::Page page : layout.outcomes.pages) is_used[page] = true;
+  for (const PagePool::Page page : layout.deferred.pages) is_used[page] = true;
   for (std::size_t page = 0; page < is_used.size(); ++page) {
     if (!is_used[page]) view.release_rows(rows_, page * kPageRowCount, (page + 1) * kPageRowCount);
   }
   return layout;
 }
 
-void CardTable::save_snapshot(SnapshotView& view, SnapshotOutput& output, const SavedLayout& layout,
-                              HeldSum& held_sum) const {
+void CardTable::save_snapshot(SnapshotView& view, SnapshotOutput& output, StateMachineVersion version,
+                              const SavedLayout& layout, HeldSum& held_sum) const {
   RowScanner<CardRow> scanner(view, rows_);
   HeldSum::Part held_part(held_sum);
   write_integer(output, layout.timed.row_count);
@@ -69,17 +86,12 @@ void CardTable::save_snapshot(SnapshotView& view, SnapshotOutput& output, const 
     if (row.is_hold()) held_part.add_hold(row.tag, row.first_value);
     return Row<6>{row.id.low, row.id.high, row.first_value, row.second_value, row.tag, row.time_s};
   });
-  write_integer(output, layout.outcomes.row_count);
-  write_rows<7>(output, layout.outcomes.row_count, [&](std::size_t offset) {
-    const auto row = convert_row<OutcomeRow>(layout.outcomes.read_row(scanner, offset));
-    const auto code = static_cast<unsigned>(row.get_code());
-    return Row<7>{row.id.low, row.id.high,        row.origin_time_s, row.get_fingerprint().high,
-                  code,       row.applied_amount, row.get_index()};
-  });
+  write_outcomes(output, scanner, layout.outcomes);
+  if (version >= 4) write_outcomes(output, scanner, layout.deferred);
 }
 
-void CardTable::load_snapshot(SnapshotInput& input, std::size_t max_row_count, std::size_t account_count,
-                              HeldSum& held_sum) {
+void CardTable::load_snapshot(SnapshotInput& input, StateMachineVersion version, std::size_t max_row_count,
+                              std::size_t account_count, HeldSum& held_sum) {
   clear_rows();
   timed_.append_rows(read_integer(input, "card_hold_and_batch_count", max_row_count));
   const auto load_timed_row = [&](std::size_t position, const Row<6>& cells) {
@@ -97,12 +109,15 @@ void CardTable::load_snapshot(SnapshotInput& input, std::size_t max_row_count, s
     }
   });
   deadlines_.build_tree(count_groups());
-  outcomes_.append_rows(read_integer(input, "outcome_count", max_row_count - get_timed_count()));
-  load_rows<7>(input, get_outcome_count(), [&](std::size_t offset, const Row<7>& cells) {
-    copy_row(rows_.edit_row(outcomes_.get_address(offset)), decode_outcome(cells));
-  });
-  index_loaded_rows(input, timed_);
-  index_loaded_rows(input, outcomes_);
+  const auto load_outcomes = [&](PagedSequence& outcomes, const char* count_name) {
+    outcomes.append_rows(read_integer(input, count_name, max_row_count - get_row_count()));
+    load_rows<7>(input, outcomes.get_count(), [&](std::size_t offset, const Row<7>& cells) {
+      copy_row(rows_.edit_row(outcomes.get_address(offset)), decode_outcome(cells, version));
+    });
+  };
+  load_outcomes(outcomes_, "outcome_count");
+  if (version >= 4) load_outcomes(deferred_, "deferred_outcome_count");
+  for (const PagedSequence* sequence : {&timed_, &outcomes_, &deferred_}) index_loaded_rows(input, *sequence);
 }
 
 void CardTable::clear_rows() {
@@ -110,6 +125,7 @@ void CardTable::clear_rows() {
   deadlines_.clear_deadlines(count_groups());
   timed_.clear_rows();
   outcomes_.clear_rows();
+  deferred_.clear_rows();
   pool_.free_all_pages();
 }
 

@@ -8,10 +8,12 @@
 
 namespace flatlog::ledger::card {
 
-// SipHash-1-3 with a 128-bit output, of five words and a tail of seven bytes. The key's second word is 0.
+// SipHash-1-3 with a 128-bit output, of five words and a tail of seven bytes.
 class SipHash {
  public:
-  static std::array<std::uint64_t, 2> compute_hash(std::uint64_t key, const std::array<std::uint64_t, 5>& words,
+  using Key = std::array<std::uint64_t, 2>;
+
+  static std::array<std::uint64_t, 2> compute_hash(const Key& key, const std::array<std::uint64_t, 5>& words,
                                                    std::uint64_t tail) {
     SipHash hash(key);
 #pragma GCC unroll 5
@@ -24,7 +26,11 @@ class SipHash {
   }
 
  private:
-  explicit SipHash(std::uint64_t key) : v0_(0x736f6d6570736575 ^ key), v2_(0x6c7967656e657261 ^ key) {}
+  explicit SipHash(const Key& key)
+      : v0_(0x736f6d6570736575 ^ key[0]),
+        v1_(0x646f72616e646f6d ^ 0xee ^ key[1]),
+        v2_(0x6c7967656e657261 ^ key[0]),
+        v3_(0x7465646279746573 ^ key[1]) {}
 
   void run_round() {
     v0_ += v1_;
@@ -50,9 +56,9 @@ class SipHash {
   }
 
   std::uint64_t v0_;
-  std::uint64_t v1_ = 0x646f72616e646f6d ^ 0xee;
+  std::uint64_t v1_;
   std::uint64_t v2_;
-  std::uint64_t v3_ = 0x7465646279746573;
+  std::uint64_t v3_;
 };
 
 // 77 bits of a hash of the fields that a repeat must preserve. journal/card-capacity.md has the design.
@@ -67,13 +73,13 @@ struct Fingerprint {
   bool operator==(const Fingerprint&) const = default;
 };
 
-// It covers the bits of the id that make_outcome_key folds. The key is the original's index, so that a search for a
-// collision must predict that too.
-inline Fingerprint compute_fingerprint(const Request& request, Index original_index) {
+// It covers the bits of the id that make_outcome_key folds. The hash's key is the original's index and `secret_key`,
+// which is 0 in version 3. Without both, a sender cannot search for a collision.
+inline Fingerprint compute_fingerprint(const Request& request, Index original_index, std::uint64_t secret_key) {
   static_assert(kMaxCurrency >> 12 == 0 && static_cast<unsigned>(Operation::kPost) >> 4 == 0);
   const std::uint64_t header = std::uint64_t{request.currency} << 4 | static_cast<std::uint64_t>(request.operation);
   const auto [low, high] = SipHash::compute_hash(
-      original_index,
+      {original_index, secret_key},
       {request.account_id, request.counterparty_id, request.hold_id.low, request.hold_id.high, request.amount},
       header << Fingerprint::kLowBits | (request.id.low & Fingerprint::kLowMask));
   return {low & Fingerprint::kLowMask, high >> (64 - Fingerprint::kHighBits)};

@@ -25,11 +25,14 @@ class IdWindow {
   [[nodiscard]] std::int64_t get_lag_s() const { return lag_s_; }
   void set_lag_s(std::int64_t lag_s) { lag_s_ = lag_s; }
 
-  [[nodiscard]] bool is_too_old(std::int64_t origin_time_s, const Time& time) const {
-    if (origin_time_s < start_s_) return true;
-    if (lag_s_ == 0 && range_count_ == 0) [[likely]]
-      return false;
-    return is_between_windows(origin_time_s, time) || is_forgotten(origin_time_s);
+  // Once true, it stays so.
+  [[nodiscard]] bool is_too_old(std::int64_t origin_time_s) const {
+    return origin_time_s < start_s_ || (range_count_ != 0 && is_forgotten(origin_time_s));
+  }
+  // Log time's window reaches such an origin time later.
+  [[nodiscard]] bool is_between_windows(std::int64_t origin_time_s, const Time& time) const {
+    return origin_time_s > time.now_s + kMaxClockLeadS &&
+           origin_time_s < time.now_s + get_min_lag_s() - time.retention_s;
   }
   [[nodiscard]] bool is_too_new(std::int64_t origin_time_s, const Time& time) const {
     return origin_time_s > time.now_s + lag_s_ + kMaxClockLeadS;
@@ -44,7 +47,7 @@ class IdWindow {
     return origin_time_s + time.retention_s + 1 - (origin_time_s > time.now_s + kMaxClockLeadS ? get_min_lag_s() : 0);
   }
   void record_removal(std::int64_t origin_time_s, const Time& time) {
-    if (origin_time_s >= start_s_ && !is_forgotten(origin_time_s)) [[unlikely]]
+    if (!is_too_old(origin_time_s)) [[unlikely]]
       add_range(origin_time_s, time);
   }
 
@@ -61,10 +64,6 @@ class IdWindow {
 
   // The logged lag can be too high, which must not shorten the retention.
   [[nodiscard]] std::int64_t get_min_lag_s() const { return std::max<std::int64_t>(lag_s_ - kWallClockLagStepS, 0); }
-  [[nodiscard]] bool is_between_windows(std::int64_t origin_time_s, const Time& time) const {
-    return origin_time_s > time.now_s + kMaxClockLeadS &&
-           origin_time_s < time.now_s + get_min_lag_s() - time.retention_s;
-  }
   [[nodiscard]] bool is_forgotten(std::int64_t origin_time_s) const;
   void add_range(std::int64_t origin_time_s, const Time& time);
 

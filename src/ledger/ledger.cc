@@ -12,6 +12,7 @@ namespace flatlog::ledger {
 namespace {
 
 constexpr std::uint64_t kMaxTableSize = 500'000'000;
+constexpr std::uint64_t kMinDefaultCardRecordCount = 2'000'000;
 constexpr std::uint64_t kMaxDuration = std::numeric_limits<std::uint32_t>::max();
 constexpr std::string_view kWrongHeldCause = "an account's held amount is not the sum of its open holds";
 static_assert(3 * kMaxTableSize < HashIndex::kMaxCapacityFor32Bits);
@@ -38,7 +39,7 @@ StateMachineSettings read_options(const StateMachineOptions& options) {
                          get_option(options, "max_early_releases", 1, kMaxTableSize), reserved_holds,
                          get_derived_option("max_remembered_ids", 2'000'000),
                          max_card_records != 0 ? max_card_records
-                                               : std::min<std::uint64_t>(max_holds + reserved_holds, 2'000'000)},
+                                               : std::max(max_holds + reserved_holds, kMinDefaultCardRecordCount)},
           .parameters = {get_option(options, "closed_hold_retention_ms", 1, kMaxDuration),
                          get_option(options, "default_hold_timeout_ms", 1, kMaxDuration),
                          get_option(options, "id_retention_s", 1, kMaxDuration), 0, 0,

@@ -37,6 +37,9 @@ class Ledger : public TableStateMachine {
   [[nodiscard]] StateMachineSettings get_local_settings() const override { return local_settings_; }
   void apply_settings(const StateMachineSettings& settings) override;
   void apply_version(StateMachineVersion version) override;
+  void apply_version_secret(std::uint64_t secret) override {
+    if (version_ >= 4) cards_.set_fingerprint_key(secret);
+  }
   [[nodiscard]] std::optional<Nanoseconds> get_wall_clock_lag() const override {
     return version_ >= 3 ? std::optional(cards_.get_lag_s() * kSecond) : std::nullopt;
   }

@@ -60,6 +60,8 @@ struct PublishedState {
   std::atomic<std::size_t> min_ring_size_bytes = 0;
   // Of the snapshot with which `restore` created the directory, or 0.
   std::atomic<Index> restored_index = 0;
+  // Random, for StateMachine::apply_version_secret. It is independent of the seeds, whose outputs clients can see.
+  std::uint64_t version_secret = 0;
   NodeLimits local_limits;  // Constant once the threads run.
 
   // Refreshed with the status.

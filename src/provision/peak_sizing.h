@@ -10,7 +10,7 @@ namespace flatlog {
 // The log holds this much of the peak, so that an archiver's host can reboot. So do the ledger's tables.
 inline constexpr std::uint64_t kPeakRetentionS = 600;
 // The highest rate for which the ledger's default card table lasts kPeakRetentionS, rounded down.
-inline constexpr std::uint64_t kDefaultPeakRate = 2000;
+inline constexpr std::uint64_t kDefaultPeakRate = 3000;
 inline constexpr std::uint64_t kMaxPeakRate = 10'000'000;
 
 // Every second command opens a hold.

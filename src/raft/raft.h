@@ -159,7 +159,9 @@ class Raft {
   Reason adopt_wall_clocks(bool is_cancellation) {
     return get_leader().get_clock_steering().adopt_wall_clocks(is_cancellation);
   }
-  std::optional<Nanoseconds> find_wall_clock_lag_ns() { return get_leader().get_clock_steering().find_lag_ns(); }
+  Nanoseconds find_wall_clock_lag_ns(Nanoseconds logged_lag_ns) {
+    return get_leader().get_clock_steering().find_lag_ns(logged_lag_ns);
+  }
   [[nodiscard]] Nanoseconds get_log_time_ns() const { return context_.get_log_time_ns(); }
   // Completes `fields`, whose type, session fields and payload_checksum are set, and appends the entry.
   Index append_entry(const EntryHeader& fields, Bytes payload) {

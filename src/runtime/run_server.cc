@@ -140,6 +140,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   arena.request_huge_pages();
   ProcessStatistics statistics{.process_id = static_cast<std::uint32_t>(getpid())};
   std::random_device device;
+  published->version_secret = std::uniform_int_distribution<std::uint64_t>()(device);
   Replica replica(
       config, id, type,
       {.arena = arena,

@@ -154,9 +154,12 @@ inline void ReplicatedState::begin_command(const EntryHeader& header, CommandRes
     case EntryType::kMembership:
       membership_ = load_struct<Membership>(entry.payload);
       break;
-    case EntryType::kSettings:
+    case EntryType::kSettings: {
+      const StateMachineVersion previous_version = version_;
       apply_settings(load_struct<ClusterSettings>(entry.payload));
+      if (version_ != previous_version) state_machine_->apply_version_secret(header.sequence);
       break;
+    }
     case EntryType::kRegisterSession:
       return apply_registration(entry);
     case EntryType::kCloseSession: {

@@ -50,7 +50,7 @@ class CardRequest(NamedTuple):
     account_id: int = 0
     hold_id: int = 0
     amount: int = 0  # The credit limit in set_account.
-    message_id: int = 0
+    message_id: int = 0  # expected_next_version in set_account.
     argument: int = 0  # The status in set_account, the counterparty in a post, and otherwise timeout_s.
 
 
@@ -92,6 +92,8 @@ class Batch:
 class Outcome:
     fingerprint: CardRequest
     decision: Decision
+    version: int
+    had_forced_post: bool
 
 
 class Evaluation(NamedTuple):
@@ -115,11 +117,12 @@ def decode_card_request(payload: bytes) -> CardRequest | None:
     return CardRequest._make(int.from_bytes(each, "little") if isinstance(each, bytes) else each for each in fields)
 
 
-def is_valid_command(request: CardRequest) -> bool:
+def is_valid_command(request: CardRequest, version: int) -> bool:
     if request.operation > CardOperation.POST or request.currency > 999 or request.amount > MAX_BALANCE:
         return False
     if request.operation == CardOperation.SET_ACCOUNT:
-        return not (request.flags or request.hold_id or request.message_id) and request.argument <= max(AccountStatus)
+        has_valid_id = request.message_id <= (MAX_U32 if version >= 4 else 0)
+        return has_valid_id and not (request.flags or request.hold_id) and request.argument <= max(AccountStatus)
     if request.flags & ~int(VALID_FLAGS[CardOperation(request.operation)]):
         return False
     if any(request.flags & pair == pair for pair in (Flag.FORCE | Flag.PARTIAL, Flag.REVERSE | Flag.BATCH)):
@@ -133,6 +136,10 @@ def is_valid_command(request: CardRequest) -> bool:
 
 def get_fingerprint(message: CardRequest) -> CardRequest:
     return message._replace(flags=0, argument=message.argument if message.operation == CardOperation.POST else 0)
+
+
+def is_forced_post(message: CardRequest) -> bool:
+    return message.operation == CardOperation.POST and bool(message.flags & Flag.FORCE)
 
 
 def is_in_range(account: Account, posted_change: int, held_change: int = 0) -> bool:
@@ -150,6 +157,7 @@ class CardModel(LedgerModel):
         self.timed_records: list[Hold | Batch] = []
         self.card_deadlines: list[tuple[int, int]] = []  # A heap of deadlines and positions, with outdated pairs.
         self.outcomes: OrderedDict[tuple[int, int], Outcome] = OrderedDict()
+        self.deferred_outcomes: OrderedDict[tuple[int, int], Outcome] = OrderedDict()
         self.packed_rows: dict[int, Hold] = {}  # By address.
         self.packed_deadlines: list[tuple[int, int]] = []  # As card_deadlines, with addresses.
         self.partitions = Partitions()
@@ -169,8 +177,13 @@ class CardModel(LedgerModel):
                 break
             self._expire_record(earliest)
         for _ in range(MAX_DELETED_OUTCOMES_PER_ENTRY):
-            if self.outcomes and self.window.try_forget(next(iter(self.outcomes))[0]):
-                self.outcomes.popitem(last=False)
+            if (key := next(iter(self.outcomes), None)) and self.window.is_outside(key[0]):
+                if not self._try_forget(key[0]):
+                    self.deferred_outcomes[key] = self.outcomes[key]
+                del self.outcomes[key]
+        for _ in range(MAX_DELETED_OUTCOMES_PER_ENTRY):
+            if (key := next(iter(self.deferred_outcomes), None)) and self._try_forget(key[0]):
+                del self.deferred_outcomes[key]
 
     def apply_lag(self, lag_ns: int) -> None:
         if self.version >= 3:
@@ -180,7 +193,7 @@ class CardModel(LedgerModel):
         request = decode_card_request(command)
         if request is None or self.version < 3:
             return super().apply_command(command, log_index)
-        if not is_valid_command(request):
+        if not is_valid_command(request, self.version):
             return encode_result(Code.MALFORMED_REQUEST)
         hold_was_open, hold = False, None
         if request.operation == CardOperation.SET_ACCOUNT:
@@ -209,6 +222,23 @@ class CardModel(LedgerModel):
         result = self._answer_query(request)
         return bytes([result]).ljust(size_bytes, b"\0") if isinstance(result, Code) else result
 
+    def _count_records(self) -> int:
+        return len(self.timed_records) + len(self.outcomes) + len(self.deferred_outcomes)
+
+    def _try_forget(self, origin_time_s: int) -> bool:
+        has_space = self.version >= 4 and 2 * self._count_records() <= self.settings.max_card_records
+        if has_space and not self.window.is_too_old(origin_time_s):
+            return False
+        self.window.forget_time(origin_time_s)
+        return True
+
+    def _is_origin_too_old(self, origin_time_s: int) -> bool:
+        return self.window.is_too_old(origin_time_s) or (self.version == 3 and self.window.is_in_gap(origin_time_s))
+
+    def _find_outcome(self, request: CardRequest) -> Outcome | None:
+        key = (request.origin_time_s, request.message_id)
+        return self.outcomes.get(key) or self.deferred_outcomes.get(key)
+
     def _has_space(self, message: CardRequest, evaluation: Evaluation, needs_record: bool) -> bool:
         old = self._find_hold((message.account_id, message.hold_id))
         new = evaluation.hold
@@ -234,7 +264,7 @@ class CardModel(LedgerModel):
             reserve = min(hold_count, capacity // 8) + step
         else:
             reserve = min(hold_count, capacity // 4) + (4 if is_request else 2) * step
-        return len(self.timed_records) + len(self.outcomes) + record_change + reserve <= capacity
+        return self._count_records() + record_change + reserve <= capacity
 
     def _answer_query(self, query: CardRequest) -> bytes | Code:
         if query.operation == CardOperation.GET_ACCOUNT:
@@ -247,9 +277,9 @@ class CardModel(LedgerModel):
                 return Code.UNKNOWN_HOLD
             return struct.pack("<4xIQQ", hold.deadline_s, hold.remaining, hold.captured)
         if query.operation == CardOperation.GET_OUTCOME:
-            if self.window.is_too_old(query.origin_time_s):
+            if self._is_origin_too_old(query.origin_time_s):
                 return Code.ID_TOO_OLD
-            if not (outcome := self.outcomes.get((query.origin_time_s, query.message_id))):
+            if not (outcome := self._find_outcome(query)):
                 return Code.UNKNOWN_MESSAGE
             return struct.pack("<xB6xQQ", *outcome.decision[:3])
         if not (batch := self.batches.get(query.message_id >> 32)):
@@ -264,7 +294,7 @@ class CardModel(LedgerModel):
             return Decision(Code.CURRENCY_MISMATCH)
         if account.version and values == (account.version, account.currency, account.credit_limit, account.status):
             return Decision(Code.OK, is_repeat=True)
-        if request.origin_time_s <= account.version:
+        if request.origin_time_s <= account.version or request.message_id not in (0, account.version + 1):
             return Decision(Code.STALE_VERSION)
         if account.posted + request.amount > MAX_BALANCE:
             return Decision(Code.BALANCE_OVERFLOW)
@@ -276,25 +306,33 @@ class CardModel(LedgerModel):
         return Decision(Code.OK)
 
     def _apply_message(self, message: CardRequest, log_index: int) -> Decision:
-        if self.window.is_too_old(message.origin_time_s):
+        if self._is_origin_too_old(message.origin_time_s):
             return Decision(Code.ID_TOO_OLD)
-        key = (message.origin_time_s, message.message_id)
-        if outcome := self.outcomes.get(key):
-            if outcome.fingerprint != get_fingerprint(message):
-                return Decision(Code.ID_CONFLICT)
-            if message.flags & Flag.REVERSE:
-                return self._reverse_message(message, outcome)
-            return outcome.decision._replace(is_repeat=True)
-        if self.window.is_too_new(message.origin_time_s):
-            return Decision(Code.ID_TOO_NEW)
         is_reversal = message.flags & Flag.REVERSE
+        if outcome := self._find_outcome(message):
+            is_replaceable = outcome.version >= 4 and not outcome.had_forced_post and outcome.decision.code != Code.OK
+            if is_reversal or not (is_replaceable and is_forced_post(message)):
+                return self._repeat_message(message, outcome)
+        if self.window.is_outside(message.origin_time_s):
+            return Decision(Code.ID_TOO_NEW)
         evaluation = Evaluation(Code.REVERSED) if is_reversal else self._evaluate_message(message)
-        if not self._has_space(message, evaluation, needs_record=True):
+        if not self._has_space(message, evaluation, needs_record=not outcome):
             return Decision(Code.IDS_FULL)
         self._commit_evaluation(message, evaluation)
         decision = Decision(evaluation.code, evaluation.applied_amount, log_index)
-        self.outcomes[key] = Outcome(get_fingerprint(message), decision)
+        key = (message.origin_time_s, message.message_id)
+        outcomes = self.deferred_outcomes if key in self.deferred_outcomes else self.outcomes
+        outcomes[key] = Outcome(get_fingerprint(message), decision, self.version, is_forced_post(message))
         return decision._replace(code=Code.OK) if is_reversal else decision
+
+    def _repeat_message(self, message: CardRequest, outcome: Outcome) -> Decision:
+        is_reversal = message.flags & Flag.REVERSE
+        needs_force = is_reversal and outcome.version >= 4 and outcome.had_forced_post
+        if outcome.fingerprint != get_fingerprint(message) or (needs_force and not message.flags & Flag.FORCE):
+            return Decision(Code.ID_CONFLICT)
+        decision = self._reverse_message(message, outcome) if is_reversal else outcome.decision._replace(is_repeat=True)
+        outcome.had_forced_post |= decision.original_index != 0 and is_forced_post(message)
+        return decision
 
     def _reverse_message(self, message: CardRequest, outcome: Outcome) -> Decision:
         code, amount, original_index, _ = outcome.decision
@@ -302,7 +340,7 @@ class CardModel(LedgerModel):
             account, counterparty = self.accounts[message.account_id], self.accounts[message.argument]
             if not message.flags & Flag.FORCE and len({account.currency, counterparty.currency} - {0}) == 2:
                 return Decision(Code.CURRENCY_MISMATCH)
-            if not message.flags & Flag.FORCE and counterparty.status != AccountStatus.ACTIVE:
+            if outcome.version == 3 and not message.flags & Flag.FORCE and counterparty.status != AccountStatus.ACTIVE:
                 is_closed = counterparty.status == AccountStatus.CLOSED
                 return Decision(Code.ACCOUNT_CLOSED if is_closed else Code.ACCOUNT_FROZEN)
             if not message.flags & Flag.FORCE and amount > max(counterparty.get_available(), 0):
@@ -377,7 +415,8 @@ class CardModel(LedgerModel):
             return Evaluation(Code.BALANCE_OVERFLOW)
         if not open_hold or (message.operation == CardOperation.HOLD and message.argument):
             timeout_s = message.argument or -(-self.settings.default_hold_timeout_ms // 1000)
-            hold.deadline_s = max(hold.deadline_s, min(-(-self.time_ns // NS_PER_S) + timeout_s, MAX_U32))
+            start_s = max(-(-self.time_ns // NS_PER_S), message.origin_time_s if self.version >= 4 else 0)
+            hold.deadline_s = max(hold.deadline_s, min(start_s + timeout_s, MAX_U32))
         return Evaluation(Code.OK, amount, hold)
 
     def _commit_evaluation(self, message: CardRequest, evaluation: Evaluation) -> None:

@@ -51,6 +51,8 @@ class CardWorkload:
             request = self._choose_message()
             if request.operation != CardOperation.ADJUST and self.random.random() < 0.5:
                 request = request._replace(flags=request.flags | Flag.REVERSE)
+            if not request.flags & Flag.PARTIAL and self.random.random() < 0.1:
+                request = request._replace(flags=request.flags ^ Flag.FORCE)
         elif draw < 0.5 and self.overtaken_messages:
             request = self.overtaken_messages.popleft()
         else:

@@ -19,7 +19,7 @@ from pathlib import Path
 import xxhash
 
 from audit_checker import AuditChecker
-from card_model import CARD_RESULT, IS_REPEAT, CardModel, CardOperation, Flag, decode_card_request
+from card_model import CARD_RESULT, IS_REPEAT, CardModel, CardOperation, Flag, decode_card_request, is_forced_post
 from history import Attempt, History, load_history
 from ledger_model import REQUEST, Code, Operation
 from wire import (
@@ -281,14 +281,24 @@ class Checker:
                     yield "id_applied_twice", f"{describe_attempt(attempt)} repeats the id of index={index}"
 
     def check_message_ids(self) -> Violations:
-        """Uses no model: a card hold or post takes effect at one index at most, and never after its reversal."""
+        """Uses no model: a card hold or post takes effect at one index at most, and never after its reversal.
+
+        An unforced reversal does not cancel a forced post.
+        """
+        unforced_reversals: set[tuple[int, int, int]] = set()
         indexes: dict[tuple[int, int, int], dict[int, int]] = defaultdict(dict)  # By message and flag `reverse`.
         for attempt, reply in sorted(self.acknowledged, key=lambda each: each[1].log_index):
             message = decode_card_request(attempt.payload)
             if not message or message.operation not in (CardOperation.HOLD, CardOperation.POST):
                 continue
             if reply.payload[0] == Code.OK and not reply.payload[1] & IS_REPEAT:
-                earlier = indexes[message.flags & Flag.BATCH, message.origin_time_s, message.message_id]
+                key = (message.flags & Flag.BATCH, message.origin_time_s, message.message_id)
+                if message.flags & (Flag.REVERSE | Flag.FORCE) == Flag.REVERSE:
+                    unforced_reversals.add(key)
+                elif key in unforced_reversals and is_forced_post(message) and not message.flags & Flag.REVERSE:
+                    unforced_reversals.remove(key)
+                    del indexes[key]
+                earlier = indexes[key]
                 first_index = earlier.setdefault(message.flags & Flag.REVERSE, reply.log_index)
                 if min(first_index, earlier.get(Flag.REVERSE, first_index)) < reply.log_index:
                     yield "id_applied_twice", f"{describe_attempt(attempt)} follows indexes {list(earlier.values())}"

@@ -22,22 +22,21 @@ class Window:
         return time_s > self.now_s + self.lag_s + MAX_ORIGIN_LEAD_S
 
     def is_too_old(self, time_s: int) -> bool:
-        return time_s < self.start_s or self._is_in_gap(time_s) or self._is_forgotten(time_s)
+        return time_s < self.start_s or self._is_forgotten(time_s)
 
-    def try_forget(self, time_s: int) -> bool:
-        """Returns whether an outcome with this origin time is deleted."""
-        if time_s >= self.start_s and not self._is_in_gap(time_s) and not self.is_too_new(time_s):
-            return False
-        if time_s >= self.start_s and not self._is_forgotten(time_s):
+    def is_outside(self, time_s: int) -> bool:
+        return time_s < self.start_s or self.is_in_gap(time_s) or self.is_too_new(time_s)
+
+    def forget_time(self, time_s: int) -> None:
+        if not self.is_too_old(time_s):
             self.ranges = sorted([*(each for each in self.ranges if each[1] >= self.start_s), (time_s, time_s)])
         if len(self.ranges) > MAX_RANGE_COUNT:
             gaps = enumerate((left[1], right[0]) for left, right in zip(self.ranges, self.ranges[1:]))
             index = min((end_s - start_s, index) for index, (start_s, end_s) in gaps
                         if not any(start_s < each < end_s for each in (self.now_s, self.now_s + self.lag_s)))[1]
             self.ranges[index:index + 2] = [(self.ranges[index][0], self.ranges[index + 1][1])]
-        return True
 
-    def _is_in_gap(self, time_s: int) -> bool:
+    def is_in_gap(self, time_s: int) -> bool:
         return self.now_s + MAX_ORIGIN_LEAD_S < time_s < self.now_s + self.lag_s - LAG_STEP_S - self.retention_s
 
     def _is_forgotten(self, time_s: int) -> bool:

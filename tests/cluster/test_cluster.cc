@@ -51,7 +51,8 @@ Arguments get_overrides(const TestClusterOptions& options) {
       "disk_stall_timeout_ms=600000",
   };
   if (options.state_machine == "ledger") {
-    overrides = concatenate_arguments(overrides, {"max_accounts=4096", "max_holds=4096", "max_early_releases=64"});
+    overrides = concatenate_arguments(
+        overrides, {"max_accounts=4096", "max_holds=4096", "max_early_releases=64", "max_card_records=8192"});
   }
   return concatenate_arguments(overrides, options.overrides);
 }

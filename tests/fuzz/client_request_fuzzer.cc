@@ -22,7 +22,8 @@ std::vector<std::byte> create_request(SessionId session_id, Bytes& input) {
 
 void fuzz_client_requests(Bytes input) {
   ClusterOptions options{.replica_count = 1, .state_machine_type = get_ledger_type()};
-  options.config.state_machine_options = {{"max_accounts", 16}, {"max_holds", 16}, {"max_early_releases", 16}};
+  options.config.state_machine_options = {
+      {"max_accounts", 16}, {"max_holds", 16}, {"max_early_releases", 16}, {"max_card_records", 32}};
   options.config.max_connections = 2;
   options.config.max_in_flight_bytes = 4 * kKibibyte;
   options.network.short_transfer_probability = 0.2;

@@ -16,7 +16,8 @@ constexpr Nanoseconds kRequestTimeoutNs = 30 * kMillisecond;
 
 ClusterOptions create_cluster_options() {
   ClusterOptions options{.replica_count = 1, .state_machine_type = get_ledger_type()};
-  options.config.state_machine_options = {{"max_accounts", 16}, {"max_holds", 16}, {"max_early_releases", 16}};
+  options.config.state_machine_options = {
+      {"max_accounts", 16}, {"max_holds", 16}, {"max_early_releases", 16}, {"max_card_records", 32}};
   options.config.max_connections = 4;
   return options;
 }

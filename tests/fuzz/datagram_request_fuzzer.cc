@@ -44,7 +44,8 @@ RawDatagramClient::Packet create_datagram(RawDatagramClient& client, Bytes& inpu
 void fuzz_datagram_requests(Bytes input) {
   ClusterOptions options{
       .replica_count = 1, .state_machine_type = get_ledger_type(), .node = {.client_agent_count = 2}};
-  options.config.state_machine_options = {{"max_accounts", 16}, {"max_holds", 16}, {"max_early_releases", 16}};
+  options.config.state_machine_options = {
+      {"max_accounts", 16}, {"max_holds", 16}, {"max_early_releases", 16}, {"max_card_records", 32}};
   options.config.max_connections = 2;
   SimulatedCluster cluster(options);
   CHECK(cluster.wait_until([&] { return cluster.find_leader() != 0; }));

@@ -24,7 +24,7 @@ SETTINGS = {
     "election_timeout_ms": 300,
     "disk_stall_timeout_ms": 30000,
 }
-LEDGER_SETTINGS = {"max_accounts": 4096, "max_holds": 4096, "max_early_releases": 64}
+LEDGER_SETTINGS = {"max_accounts": 4096, "max_holds": 4096, "max_early_releases": 64, "max_card_records": 8192}
 
 
 def create_small_cluster(directory: Path, settings: dict[str, object]) -> LocalCluster:

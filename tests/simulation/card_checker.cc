@@ -106,8 +106,16 @@ void CardChecker::check_single_application(Index index, Bytes command, Bytes res
   const card::Result decoded = card::decode_result(result).value();
   if (decoded.code != kOk || decoded.has_flag(card::kIsRepeat)) return;
   const std::uint32_t origin_time_s = request.has_flag(card::kBatch) ? 0 : request.origin_time_s;
+  // A forced post may follow an unforced message that was reversed, and may then be reversed itself.
+  const auto make_key = [&](unsigned flags) {
+    return std::tuple(origin_time_s, request.id.low, request.id.high, static_cast<std::uint8_t>(flags));
+  };
+  const bool counts_separately =
+      request.operation == card::Operation::kPost && request.has_flag(card::kForce) &&
+      (request.has_flag(card::kReverse) || applied_messages_.contains(make_key(card::kReverse)));
   require_property(
-      applied_messages_.emplace(origin_time_s, request.id.low, request.id.high, request.flags & card::kReverse).second,
+      applied_messages_.insert(make_key((request.flags & card::kReverse) | (counts_separately ? card::kForce : 0)))
+          .second,
       "card message applied twice: index={}", index);
 }
 

@@ -60,12 +60,15 @@ class CardGenerator {
 
   Request draw_set_account() {
     const AccountId account_id = draw_number(1, kAccountCount);
+    const std::uint32_t version = model_.get_account(account_id).version;
     return {.operation = Operation::kSetAccount,
             .account_id = account_id,
             .currency = draw_currency(),
-            .version = model_.get_account(account_id).version + (has_chance(4) ? 0 : 1),
+            .version = version + (has_chance(4) ? 0 : 1),
             .credit_limit = has_chance(2) ? 0 : draw_amount(),
-            .status = static_cast<AccountStatus>(has_chance(4) ? draw_number(1, 2) : 0)};
+            .status = static_cast<AccountStatus>(has_chance(4) ? draw_number(1, 2) : 0),
+            .expected_next_version =
+                model_.version >= 4 && has_chance(4) ? draw_uniform(random_, version, version + 1) : 0};
   }
 
   Request draw_message(Nanoseconds time_ns, Nanoseconds lag_ns) {
@@ -127,6 +130,7 @@ class CardGenerator {
   Request draw_repeat() {
     Request request = draw_previous_message();
     if (has_chance(2)) add_reverse_flag(request);
+    if (has_chance(5) && !request.has_flag(kPartial)) request.flags ^= kForce;
     return request;
   }
 

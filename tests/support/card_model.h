@@ -39,7 +39,13 @@ class CardModel {
       erase_record(*record);
     }
     for (int count = 0; count < 2 && !outcomes_.empty(); ++count) {
-      if (window_.try_forget(outcomes_.front().request.origin_time_s)) outcomes_.pop_front();
+      if (!window_.is_outside(outcomes_.front().request.origin_time_s)) break;
+      if (!try_forget(outcomes_.front())) deferred_.push_back(outcomes_.front());
+      outcomes_.pop_front();
+    }
+    for (int count = 0; count < 2 && !deferred_.empty() && try_forget(deferred_.front()); ++count) {
+      ++rule_counts["deleted deferred outcome"];
+      deferred_.pop_front();
     }
   }
   void apply_lag(Nanoseconds lag_ns) { window_.lag_s = lag_ns / kSecond; }
@@ -110,7 +116,7 @@ class CardModel {
   }
 
   OutcomeResult get_outcome(const Request& request) {
-    if (window_.is_too_old(request.origin_time_s)) return {.code = kIdTooOld};
+    if (is_too_old(request.origin_time_s)) return {.code = kIdTooOld};
     const Outcome* outcome = find_outcome(request);
     return outcome != nullptr ? outcome->result : OutcomeResult{.code = kUnknownMessage};
   }
@@ -141,6 +147,8 @@ class CardModel {
   struct Outcome {
     Request request;
     OutcomeResult result;
+    StateMachineVersion version = 0;
+    bool had_forced_post = false;
   };
 
   struct Timed {
@@ -158,6 +166,19 @@ class CardModel {
     return static_cast<std::uint32_t>(std::min<Integer>(Integer{(time_ns + kSecond - 1) / kSecond} + duration_s, ~0U));
   }
   [[nodiscard]] std::int64_t get_now_s() const { return time_ns_ / kSecond; }
+  [[nodiscard]] std::size_t get_used_count() const { return timed_.size() + outcomes_.size() + deferred_.size(); }
+  [[nodiscard]] bool is_too_old(std::int64_t time_s) const {
+    return window_.is_too_old(time_s) || (version == 3 && window_.is_in_gap(time_s));
+  }
+  bool try_forget(const Outcome& outcome) {
+    const std::int64_t time_s = outcome.request.origin_time_s;
+    if (version >= 4 && !window_.is_too_old(time_s) && 2 * get_used_count() <= settings_.capacities[5]) return false;
+    window_.forget_time(time_s);
+    return true;
+  }
+  static bool is_forced_post(const Request& request) {
+    return request.operation == Operation::kPost && request.has_flag(kForce);
+  }
   [[nodiscard]] std::size_t get_other_hold_count() const { return packed_.size() + old_holds_.size(); }
   [[nodiscard]] std::size_t get_reserve(const std::string& kind, std::size_t hold_count) const {
     const std::size_t capacity = settings_.capacities[5];
@@ -194,9 +215,11 @@ class CardModel {
                         [&](const Timed& record) { return record.is_batch && record.id == make_row_id(id, 0); });
   }
   Outcome* find_outcome(const Request& request) {
-    return find_element(outcomes_, [&](const Outcome& outcome) {
+    const auto is_match = [&](const Outcome& outcome) {
       return outcome.request.id == request.id && outcome.request.origin_time_s == request.origin_time_s;
-    });
+    };
+    Outcome* outcome = find_element(outcomes_, is_match);
+    return outcome != nullptr ? outcome : find_element(deferred_, is_match);
   }
   void erase_record(Timed& record) {
     if (record.address) partitions_.free_address(*record.address);
@@ -245,6 +268,8 @@ class CardModel {
     if (old.currency != 0 && old.currency != request.currency) return {.code = kCurrencyMismatch};
     if (request.version != 0 && account == old) return {.flags = kIsRepeat};
     if (request.version <= old.version) return {.code = kStaleVersion};
+    if (request.expected_next_version != 0 && request.expected_next_version - 1 != old.version)
+      return {.code = kStaleVersion};
     if (Integer{old.posted} + request.credit_limit > kMaxBalance) return {.code = kBalanceOverflow};
     if (!accounts_.contains(request.account_id) && accounts_.size() == settings_.capacities[0]) {
       return {.code = kAccountsFull};
@@ -255,16 +280,30 @@ class CardModel {
   }
 
   Result apply_online(const Request& request) {
-    if (window_.is_too_old(request.origin_time_s)) return {.code = kIdTooOld};
-    if (Outcome* outcome = find_outcome(request)) return apply_repeat(request, *outcome);
-    if (window_.is_too_new(request.origin_time_s)) return {.code = kIdTooNew};
+    if (is_too_old(request.origin_time_s)) return {.code = kIdTooOld};
+    Outcome* outcome = find_outcome(request);
+    if (outcome != nullptr) {
+      const bool is_replaceable =
+          outcome->version >= 4 && !outcome->had_forced_post && outcome->result.outcome_code != kOk;
+      if (!is_replaceable || !is_forced_post(request) || request.has_flag(kReverse)) {
+        const Result result = apply_repeat(request, *outcome);
+        if (result.original_index != 0 && is_forced_post(request)) outcome->had_forced_post = true;
+        return result;
+      }
+      ++rule_counts["replaced outcome"];
+    }
+    if (window_.is_outside(request.origin_time_s)) return {.code = kIdTooNew};
     if (request.has_flag(kReverse) && !has_space("reduction", 1, 0)) return {.code = kIdsFull};
-    const Result result = request.has_flag(kReverse) ? Result{.original_index = index_} : book_message(request, true);
+    const Result result =
+        request.has_flag(kReverse) ? Result{.original_index = index_} : book_message(request, outcome == nullptr);
     if (result.original_index == 0) return result;
-    outcomes_.push_back({request,
-                         {.outcome_code = request.has_flag(kReverse) ? kReversed : result.code,
-                          .applied_amount = result.applied_amount,
-                          .original_index = index_}});
+    (outcome != nullptr ? *outcome : outcomes_.emplace_back()) = {
+        request,
+        {.outcome_code = request.has_flag(kReverse) ? kReversed : result.code,
+         .applied_amount = result.applied_amount,
+         .original_index = index_},
+        version,
+        is_forced_post(request)};
     return result;
   }
 
@@ -276,11 +315,16 @@ class CardModel {
     if (!request.has_flag(kReverse)) {
       return {.code = code, .flags = kIsRepeat, .applied_amount = code == kOk ? amount : 0, .original_index = index};
     }
+    if (outcome.version >= 4 && outcome.had_forced_post && !request.has_flag(kForce)) {
+      ++rule_counts["reversal without force"];
+      return {.code = kIdConflict};
+    }
     if (code == kOk && request.operation == Operation::kPost) {
       const std::set<Currency> currencies{0, get_account(request.account_id).currency,
                                           get_account(request.counterparty_id).currency};
       if (!request.has_flag(kForce) && currencies.size() == 3) return {.code = kCurrencyMismatch};
-      const AccountStatus status = get_account(request.counterparty_id).status;
+      const AccountStatus status =
+          outcome.version == 3 ? get_account(request.counterparty_id).status : AccountStatus::kActive;
       if (!request.has_flag(kForce) && status == AccountStatus::kClosed) return {.code = kAccountClosed};
       if (!request.has_flag(kForce) && status == AccountStatus::kFrozen) return {.code = kAccountFrozen};
       if (!request.has_flag(kForce) && amount != 0 &&
@@ -355,9 +399,8 @@ class CardModel {
 
   // The changes are those of the used records and of the open holds without a record.
   bool has_space(const std::string& kind, int record_change, int hold_change) {
-    const bool has_space =
-        timed_.size() + outcomes_.size() + record_change + get_reserve(kind, get_other_hold_count() + hold_change) <=
-        settings_.capacities[5];
+    const bool has_space = get_used_count() + record_change + get_reserve(kind, get_other_hold_count() + hold_change) <=
+                           settings_.capacities[5];
     if (!has_space) ++rule_counts["no space for " + kind];
     return has_space;
   }
@@ -406,10 +449,11 @@ class CardModel {
     HoldResult hold{.deadline_s = old.deadline_s,
                     .remaining = static_cast<Amount>(remaining),
                     .captured = static_cast<Amount>(std::min<Integer>(old.captured + captured_change, kMaxBalance))};
+    const Nanoseconds start_ns = std::max(time_ns_, version >= 4 ? request.origin_time_s * kSecond : 0);
     if (request.timeout_s != 0 && (old.code != kOk || request.operation == Operation::kHold)) {
-      hold.deadline_s = std::max(hold.deadline_s, round_up_to_s(time_ns_, request.timeout_s));
+      hold.deadline_s = std::max(hold.deadline_s, round_up_to_s(start_ns, request.timeout_s));
     } else if (old.code != kOk) {
-      hold.deadline_s = round_up_to_s(time_ns_, (settings_.parameters[1] + 999) / 1000);
+      hold.deadline_s = round_up_to_s(start_ns, (settings_.parameters[1] + 999) / 1000);
     }
     return hold;
   }
@@ -444,6 +488,7 @@ class CardModel {
   PartitionModel partitions_;
   std::map<AccountId, std::uint64_t> ranks_;
   std::deque<Outcome> outcomes_;
+  std::deque<Outcome> deferred_;
 };
 
 }  // namespace flatlog::ledger::card

@@ -16,27 +16,24 @@ class WindowModel {
   }
 
   [[nodiscard]] bool is_too_new(std::int64_t time_s) const { return time_s > now_s_ + lag_s + 60; }
-  [[nodiscard]] bool is_too_old(std::int64_t time_s) const {
-    return time_s < start_s_ || is_in_gap(time_s) || is_forgotten(time_s);
+  [[nodiscard]] bool is_too_old(std::int64_t time_s) const { return time_s < start_s_ || is_forgotten(time_s); }
+  [[nodiscard]] bool is_in_gap(std::int64_t time_s) const {
+    return now_s_ + 60 < time_s && time_s < now_s_ + lag_s - 30 - retention_s_;
+  }
+  [[nodiscard]] bool is_outside(std::int64_t time_s) const {
+    return time_s < start_s_ || is_in_gap(time_s) || is_too_new(time_s);
   }
 
-  // Returns whether an outcome with this origin time is deleted.
-  bool try_forget(std::int64_t time_s) {
-    if (time_s < start_s_) return true;
-    if (!is_in_gap(time_s) && !is_too_new(time_s)) return false;
-    if (is_forgotten(time_s)) return true;
+  void forget_time(std::int64_t time_s) {
+    if (is_too_old(time_s)) return;
     std::erase_if(ranges_, [&](const auto& range) { return range.second < start_s_; });
     ranges_[time_s] = time_s;
     if (ranges_.size() > 8) merge_closest_ranges();
-    return true;
   }
 
   std::int64_t lag_s = 0;
 
  private:
-  [[nodiscard]] bool is_in_gap(std::int64_t time_s) const {
-    return now_s_ + 60 < time_s && time_s < now_s_ + lag_s - 30 - retention_s_;
-  }
   [[nodiscard]] bool is_forgotten(std::int64_t time_s) const {
     return std::ranges::any_of(ranges_,
                                [&](const auto& range) { return range.first <= time_s && time_s <= range.second; });

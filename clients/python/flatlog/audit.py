@@ -116,6 +116,7 @@ def _decode_card_request(line: dict[str, Any]) -> card.Request:
         card.Flag(sum(card.Flag[name.upper()] for name in line.get("flags", ()))),
         *_get_integers(line, "timeout_s", "version", "credit_limit"),
         card.AccountStatus[line.get("account_status", "active").upper()], bytes.fromhex(line.get("user_data_hex", "")),
+        *_get_integers(line, "expected_next_version"),
     ])
 
 

@@ -72,6 +72,7 @@ class Request(NamedTuple):
     credit_limit: int = 0
     status: AccountStatus = AccountStatus.ACTIVE
     user_data: bytes = b""
+    expected_next_version: int = 0  # If it is not 0, SET_ACCOUNT requires it to be the account's version plus 1.
 
 
 class Result(NamedTuple):
@@ -150,10 +151,11 @@ _FIELD_MAXIMUMS = {
     "id": 2**128 - 1, "origin_time_s": 2**32 - 1, "account_id": 2**64 - 1, "counterparty_id": 2**64 - 1,
     "hold_id": 2**128 - 1, "amount": 2**63 - 1, "currency": 999, "flags": 255, "timeout_s": 2**32 - 1,
     "version": 2**32 - 1, "credit_limit": 2**63 - 1, "status": AccountStatus.CLOSED.value,
+    "expected_next_version": 2**32 - 1,
 }
 _MESSAGE_FIELDS = {"id", "origin_time_s", "account_id", "hold_id", "amount", "currency", "flags"}
 _USED_FIELDS = {
-    Operation.SET_ACCOUNT: {"account_id", "currency", "version", "credit_limit", "status"},
+    Operation.SET_ACCOUNT: {"account_id", "currency", "version", "credit_limit", "status", "expected_next_version"},
     Operation.HOLD: _MESSAGE_FIELDS | {"timeout_s"},
     Operation.ADJUST: _MESSAGE_FIELDS | {"timeout_s"},
     Operation.POST: _MESSAGE_FIELDS | {"counterparty_id"},
@@ -209,7 +211,8 @@ def encode_request(request: Request) -> bytes:
     return _REQUEST.pack(
         request.operation, request.flags, request.currency, request.origin_time_s or request.version,
         request.account_id, request.hold_id.to_bytes(16, "little"), request.amount or request.credit_limit,
-        request.id.to_bytes(16, "little"), request.counterparty_id or request.timeout_s or request.status,
+        (request.id or request.expected_next_version).to_bytes(16, "little"),
+        request.counterparty_id or request.timeout_s or request.status,
     ) + request.user_data
 
 
@@ -221,7 +224,8 @@ def decode_request(payload: bytes) -> Request:
                       hold_id=int.from_bytes(hold_id, "little"), currency=currency, flags=Flag(flags),
                       user_data=payload[_REQUEST.size :])
     if operation == Operation.SET_ACCOUNT:
-        request = request._replace(version=word, credit_limit=amount, status=AccountStatus(argument))
+        request = request._replace(id=0, version=word, credit_limit=amount, status=AccountStatus(argument),
+                                   expected_next_version=request.id)
     elif operation == Operation.POST:
         request = request._replace(origin_time_s=word, amount=amount, counterparty_id=argument)
     else:

@@ -14,7 +14,7 @@ from local_cluster import EXECUTABLE, TIMEOUT_S, run_flatlog, wait_until
 
 from flatlog import CardLedger, Client
 from flatlog.audit import AuditSubscription
-from flatlog.card import AccountStatus, Flag, MessageId, derive_id, make_row_id
+from flatlog.card import AccountStatus, Flag, MessageId, decode_request, derive_id, encode_request, make_row_id
 
 HEADER = "account,counterparty,amount,currency\n"
 ROWS = [["account", "counterparty", "amount", "currency", "hold_key", "final", "reference"],
@@ -295,3 +295,15 @@ def test_message_without_an_id_prints_the_options_of_a_safe_retry(open_ledger):
     cluster.run("ledger", "deposit", "--account=3", "--amount=9")
     total = json.loads(cluster.run("ledger", "list").splitlines()[-1])
     assert total["currencies"] == [{"currency": 840, "posted": 9, "external": -9}]
+
+
+def test_set_account_that_skips_a_version_requires_the_version_that_it_read(open_ledger):
+    cluster, ledger = open_ledger()
+    process = run_ledger(cluster.config_path, "set-account", "--account=1", "--status=frozen", "--version=5")
+    index = int(json.loads(process.stdout)["index"])
+    with AuditSubscription(cluster.config_path, index, index, executable=EXECUTABLE) as subscription:
+        (event,) = subscription
+    assert (event.request.version, event.request.credit_limit, event.request.expected_next_version) == (5, 1000, 2)
+    change = event.request._replace(version=6, status=AccountStatus.ACTIVE)
+    assert decode_request(encode_request(change)) == change
+    assert ledger.execute_command(change).code.name == "STALE_VERSION"

@@ -39,7 +39,12 @@ void Admission::update_settings() {
     const std::optional<NodeLimits> limits = ObserverMonitor::request_limits(replica_, now_ns_);
     settings = limits ? limit_settings(settings, current, *limits) : current;
   }
-  if (settings != current) settings_id_ = {raft_.append_entry(EntryType::kSettings, view_bytes(settings)), term};
+  if (settings == current) return;
+  const bool changes_version = settings.state_machine_id != current.state_machine_id;
+  const EntryHeader header{.sequence = changes_version ? replica_.published.version_secret : 0,
+                           .payload_checksum = compute_payload_checksum(view_bytes(settings)),
+                           .type = EntryType::kSettings};
+  settings_id_ = {raft_.append_entry(header, view_bytes(settings)), term};
 }
 
 void Admission::update_wall_clock_lag() {
@@ -47,9 +52,10 @@ void Admission::update_wall_clock_lag() {
   const Term term = raft_.get_vote_state().term;
   if (!is_serving() || (lag_record_id_.term == term && lag_record_id_.index > state_.get_applied_id().index)) return;
   const std::optional<Nanoseconds> logged_ns = state_.get_state_machine().get_wall_clock_lag();
-  const std::optional<Nanoseconds> lag_ns = logged_ns ? raft_.find_wall_clock_lag_ns() : std::nullopt;
-  if (!logged_ns || !lag_ns || std::abs(*lag_ns - *logged_ns) < kMinChangeNs || check_space(0) != Reason::kNone) return;
-  lag_record_id_ = {raft_.append_entry(encode_lag_record(*lag_ns < kMinChangeNs ? 0 : *lag_ns), {}), term};
+  if (!logged_ns) return;
+  const Nanoseconds lag_ns = raft_.find_wall_clock_lag_ns(*logged_ns);
+  if (std::abs(lag_ns - *logged_ns) < kMinChangeNs || check_space(0) != Reason::kNone) return;
+  lag_record_id_ = {raft_.append_entry(encode_lag_record(lag_ns < kMinChangeNs ? 0 : lag_ns), {}), term};
 }
 
 // Visits the whole table about eight times per timeout.

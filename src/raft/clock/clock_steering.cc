@@ -36,24 +36,35 @@ ClockAnchor ClockSteering::get_present_anchor() const {
 
 void ClockSteering::update_time() { context_.leader_time_ns = get_present_anchor().origin_time_ns; }
 
-std::optional<Nanoseconds> ClockSteering::find_error_ns(bool continues_slowdown) const {
-  const Nanoseconds own_offset_ns = clamp_time_ns(context_.host.get_wall_ns()) - context_.host.get_monotonic_ns();
+Nanoseconds ClockSteering::get_own_error_ns() const {
+  return clamp_time_ns(context_.host.get_wall_ns()) - context_.host.get_monotonic_ns() - get_present_anchor().offset_ns;
+}
+
+std::optional<Nanoseconds> ClockSteering::find_majority_error_ns(Nanoseconds sign) const {
   const Nanoseconds log_offset_ns = get_present_anchor().offset_ns;
-  // Returns the largest error, multiplied by `sign`, that a majority of wall clocks support.
-  const auto find_majority_error_ns = [&](Nanoseconds sign) {
-    return context_.peers.get_quorum_value([&](const Peer& peer) {
-      if (context_.is_local(peer)) return sign * (own_offset_ns - log_offset_ns);
-      const MemberReports::Report& report = reports_.get_report(peer);
-      const bool is_known = reports_.has_current_report(peer) && report.member.wall_time_ns != 0;
-      return is_known ? sign * (report.wall_offset_ns - log_offset_ns) : kUnknown;
-    });
-  };
-  const Nanoseconds behind_ns = find_majority_error_ns(1);
-  if (behind_ns == kUnknown) return std::nullopt;
-  const Nanoseconds error_ns =
-      behind_ns > 0 || continues_slowdown ? behind_ns : -std::max<Nanoseconds>(find_majority_error_ns(-1), 0);
-  const Nanoseconds own_error_ns = own_offset_ns - log_offset_ns;
+  const Nanoseconds error_ns = context_.peers.get_quorum_value([&](const Peer& peer) {
+    if (context_.is_local(peer)) return sign * get_own_error_ns();
+    const MemberReports::Report& report = reports_.get_report(peer);
+    const bool is_known = reports_.has_current_report(peer) && report.member.wall_time_ns != 0;
+    return is_known ? sign * (report.wall_offset_ns - log_offset_ns) : kUnknown;
+  });
+  return error_ns == kUnknown ? std::nullopt : std::optional(error_ns);
+}
+
+std::optional<Nanoseconds> ClockSteering::find_error_ns(bool continues_slowdown) const {
+  const std::optional<Nanoseconds> behind_ns = find_majority_error_ns(1);
+  if (!behind_ns) return std::nullopt;
+  const Nanoseconds error_ns = *behind_ns > 0 || continues_slowdown
+                                   ? *behind_ns
+                                   : -std::max<Nanoseconds>(find_majority_error_ns(-1).value_or(0), 0);
+  const Nanoseconds own_error_ns = get_own_error_ns();
   return std::abs(own_error_ns - error_ns) < kOwnClockToleranceNs ? own_error_ns : error_ns;
+}
+
+Nanoseconds ClockSteering::find_lag_ns(Nanoseconds logged_lag_ns) const {
+  const Nanoseconds min_lag_ns = find_majority_error_ns(1).value_or(logged_lag_ns);
+  if (min_lag_ns >= logged_lag_ns) return min_lag_ns;
+  return std::clamp<Nanoseconds>(-find_majority_error_ns(-1).value_or(-logged_lag_ns), 0, logged_lag_ns);
 }
 
 void ClockSteering::run_timer() {

@@ -24,11 +24,9 @@ class ClockSteering {
   // Steps log time forward to a majority's wall clocks, or slows it until they reach it. A cancellation only ends such
   // a slowdown. kChangeInProgress means that the request must be repeated, at the leader of the next term if needed.
   Reason adopt_wall_clocks(bool is_cancellation);
-  // Returns how far log time is behind the wall clocks of a majority. Nullopt if too few have reported.
-  [[nodiscard]] std::optional<Nanoseconds> find_lag_ns() const {
-    const std::optional<Nanoseconds> error_ns = find_error_ns(/*continues_slowdown=*/true);
-    return error_ns ? std::optional(std::max<Nanoseconds>(*error_ns, 0)) : std::nullopt;
-  }
+  // Returns how far log time is behind the wall clocks. It differs from `logged_lag_ns` only as far as a majority of
+  // them agree, so a missing report neither raises nor lowers it.
+  [[nodiscard]] Nanoseconds find_lag_ns(Nanoseconds logged_lag_ns) const;
   // Unless it is 0, the leader must campaign again, and start the next term with this slowdown.
   [[nodiscard]] Nanoseconds get_requested_slowdown_ns() const { return requested_slowdown_ns_; }
 
@@ -36,6 +34,9 @@ class ClockSteering {
   // Returns the wall clocks' time minus log time, as far as a majority of them agree. Nullopt if too few have reported.
   // With `continues_slowdown`, it uses the time that a majority has reached, which a missing report cannot raise.
   [[nodiscard]] std::optional<Nanoseconds> find_error_ns(bool continues_slowdown) const;
+  // Returns the largest error, multiplied by `sign`, that a majority of wall clocks support.
+  [[nodiscard]] std::optional<Nanoseconds> find_majority_error_ns(Nanoseconds sign) const;
+  [[nodiscard]] Nanoseconds get_own_error_ns() const;
   [[nodiscard]] bool is_awaiting_first_reports() const;
   [[nodiscard]] ClockAnchor get_present_anchor() const;
 

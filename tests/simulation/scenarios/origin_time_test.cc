@@ -28,7 +28,8 @@ class OriginTimeScenario : public testing::Test {
 
   static ClusterOptions make_options() {
     ClusterOptions options{.replica_count = 3, .state_machine_type = get_ledger_type()};
-    options.config.state_machine_options = {{"max_accounts", 8}, {"max_holds", 64}, {"max_early_releases", 8}};
+    options.config.state_machine_options = {
+        {"max_accounts", 8}, {"max_holds", 64}, {"max_early_releases", 8}, {"max_card_records", 128}};
     return options;
   }
 
@@ -81,7 +82,7 @@ TEST_F(OriginTimeScenario, FirstMessageAfterALongOutageIsAppliedAndExpiresNothin
   reboot_all_hosts({1, 2, 3}, kYear);
   const Nanoseconds time_ns = get_wall_ns();
   EXPECT_EQ(place_hold(2, time_ns).held, 200);
-  EXPECT_EQ(place_hold(3, time_ns - kHour).code, ResultCode::kIdTooOld);
+  EXPECT_EQ(place_hold(3, time_ns - kHour).code, ResultCode::kIdTooNew);
   EXPECT_EQ(place_hold(3, time_ns + kHour).code, ResultCode::kIdTooNew);
   save_snapshots();
   reboot_all_hosts({}, 0);
@@ -96,8 +97,27 @@ TEST_F(OriginTimeScenario, OutcomesFollowTheWallClocksWhileLogTimeLags) {
   ASSERT_EQ(place_hold(2, time_ns).code, ResultCode::kOk);
   jump_wall_clocks({1, 2, 3}, kHour);
   cluster_.advance_time(kSecond);
-  EXPECT_EQ(place_hold(2, time_ns).code, ResultCode::kIdTooOld);
+  EXPECT_TRUE(place_hold(2, time_ns).has_flag(card::kIsRepeat)) << "the table has space for the deferred outcome";
+  EXPECT_EQ(place_hold(3, time_ns).code, ResultCode::kIdTooNew);
   EXPECT_EQ(place_hold(3, get_wall_ns()).held, 300);
+}
+
+TEST_F(OriginTimeScenario, SlowClockAndAbsentVoterDoNotLowerTheLag) {
+  reboot_all_hosts({1, 2}, kHour);
+  ASSERT_TRUE(cluster_.wait_until([&] { return cluster_.find_leader() != 0; }));
+  cluster_.advance_time(kSecond);
+  const Nanoseconds time_ns = get_wall_ns();
+  ASSERT_EQ(place_hold(2, time_ns).code, ResultCode::kOk);
+  cluster_.get_node(2).lose_power();
+  cluster_.advance_time(5 * kSecond);
+  EXPECT_EQ(place_hold(3, time_ns).code, ResultCode::kOk);
+}
+
+TEST_F(OriginTimeScenario, FastClockAndAbsentVoterDoNotRaiseTheLag) {
+  jump_wall_clocks({1}, kHour);
+  cluster_.get_node(2).lose_power();
+  cluster_.advance_time(5 * kSecond);
+  EXPECT_EQ(place_hold(2, get_wall_ns()).code, ResultCode::kIdTooNew);
 }
 
 TEST_F(OriginTimeScenario, WrongOriginTimeAloneIsDeclined) {

@@ -12,6 +12,8 @@ namespace {
 
 constexpr AccountId kAccountCount = CardGenerator::kAccountCount;
 
+StateMachineVersion get_first_version(std::uint64_t seed) { return seed % 11 < 4 ? 3 : 4; }
+
 // Sends one random history to the model and to two ledgers. The second has reserved more, and is often reloaded.
 class RandomHistory {
  public:
@@ -24,14 +26,17 @@ class RandomHistory {
                 {"max_card_records", seed % 5 == 0 ? 600 : draw_number(1, 40)},
                 {"max_packed_holds", has_packed_holds ? draw_number(1, 65'536 * (seed % 4 == 0 ? 20 : 3)) : 0},
                 {"id_retention_s", draw_number(1, 30)},
-                {"default_hold_timeout_ms", draw_number(1, 100'000)}}),
-        oversized_({{"max_holds", 2000}, {"max_card_records", 10'000}, {"max_packed_holds", 3'000'000}}),
+                {"default_hold_timeout_ms", draw_number(1, 100'000)}},
+               get_first_version(seed)),
+        oversized_({{"max_holds", 2000}, {"max_card_records", 10'000}, {"max_packed_holds", 3'000'000}},
+                   get_first_version(seed)),
         settings_(exact_.get_machine().get_local_settings()),
         model_(settings_),
         generator_(random_, model_,
                    {.has_large_amounts = seed % 3 == 0,
                     .has_packed_holds = has_packed_holds,
                     .hold_id_count = seed % 4 == 0 ? 60U : 4U}) {
+    model_.version = get_first_version(seed);
     settings_.parameters[5] /= seed % 3 + 1;  // change_settings raises it.
     apply_settings();
   }
@@ -48,6 +53,7 @@ class RandomHistory {
     check_state();
     if (has_chance(has_packed_holds_ ? 1000 : 40)) reload_snapshot();
     if (has_chance(100)) change_settings();
+    if (model_.version == 3 && has_chance(400)) raise_version();
     if (has_lag_ && has_chance(40)) change_lag();
   }
 
@@ -97,6 +103,13 @@ class RandomHistory {
     ASSERT_EQ(oversized_.get_machine().get_next_deadline(), exact_.get_machine().get_next_deadline());
   }
 
+  void raise_version() {
+    model_.version = 4;
+    const std::uint64_t secret = random_();
+    exact_.raise_version(4, secret);
+    oversized_.raise_version(4, secret);
+    apply_settings();
+  }
   void change_settings() {
     settings_.parameters[5] = exact_.get_machine().get_local_settings().parameters[5];
     settings_.parameters[2] = draw_number(1, 30);
@@ -128,13 +141,17 @@ class RandomHistory {
 
 TEST(CardPropertyTest, AgreesWithTheModelWhateverTheReservedCapacityAndReloads) {
   std::set<ResultCode> seen_codes;
+  std::set<std::string> seen_rules;
   for (std::uint64_t seed = 0; seed < 120; ++seed) {
     RandomHistory history(seed, false);
     for (int step = 0; step < 800; ++step) {
       history.run_step(seen_codes);
       ASSERT_FALSE(HasFailure()) << "seed=" << seed << " step=" << step;
     }
+    for (const auto& [rule, count] : history.get_model().rule_counts) seen_rules.insert(rule);
   }
+  EXPECT_THAT(seen_rules,
+              testing::IsSupersetOf({"deleted deferred outcome", "replaced outcome", "reversal without force"}));
   EXPECT_EQ(seen_codes.size(), 18) << "every code of a valid card command";
 }
 

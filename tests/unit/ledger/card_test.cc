@@ -98,7 +98,7 @@ TEST(CardTest, MalformedRequestsChangeNothingAndKeepTheResultOfVersion2) {
       {edit_request(Operation::kPost, [](auto& request) { request.flags = kBatch, request.id = {0, 1}; }),
        "row number"},
       {edit_request(Operation::kSetAccount, [](auto& request) { request.argument = 3; }), "status"},
-      {edit_request(Operation::kSetAccount, [](auto& request) { request.id = {1}; }), "not 0"},
+      {edit_request(Operation::kSetAccount, [](auto& request) { request.id = {1ULL << 32}; }), "not 0"},
       {edit_request(Operation::kGetAccount, [](auto& request) { request.hold_id = {1}; }), "not 0"},
       {edit_request(Operation::kGetBatch, [](auto& request) { request.operation = Operation{15}; }), "operation"}};
   TestCardLedger ledger;
@@ -158,10 +158,10 @@ TEST(CardTest, OnlyAForcedReversalOverdrawsTheCounterparty) {
   EXPECT_EQ(ledger.get_account(kAcquirer).available, -1);
 }
 
-TEST(CardTest, OnlyAForcedReversalDebitsAFrozenOrClosedCounterparty) {
+TEST(CardTest, InVersion3OnlyAForcedReversalDebitsAFrozenOrClosedCounterparty) {
   for (const auto& [status, code] :
        {std::pair(AccountStatus::kFrozen, kAccountFrozen), std::pair(AccountStatus::kClosed, kAccountClosed)}) {
-    TestCardLedger ledger;
+    TestCardLedger ledger({}, 3);
     create_accounts(ledger);
     Request post = make_message(Operation::kPost, 1, 0, 100);
     ASSERT_EQ(ledger.execute_request(post).code, kOk);

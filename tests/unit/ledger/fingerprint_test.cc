@@ -18,7 +18,7 @@ using enum ResultCode;
 
 TEST(FingerprintTest, SipHashAgreesWithOpenSsl) {
   Random random(1);
-  const std::array<std::uint64_t, 2> key{random(), 0};
+  const std::array<std::uint64_t, 2> key{random(), random()};
   const std::array<std::uint64_t, 6> words{random(), random(), random(), random(), random(), random() >> 8};
   unsigned compression_round_count = 1;
   unsigned final_round_count = 3;
@@ -30,7 +30,7 @@ TEST(FingerprintTest, SipHashAgreesWithOpenSsl) {
                       reinterpret_cast<const unsigned char*>(words.data()), sizeof(words) - 1,
                       reinterpret_cast<unsigned char*>(expected.data()), sizeof(expected), nullptr),
             nullptr);
-  EXPECT_EQ(SipHash::compute_hash(key[0], {words[0], words[1], words[2], words[3], words[4]}, words[5]), expected);
+  EXPECT_EQ(SipHash::compute_hash(key, {words[0], words[1], words[2], words[3], words[4]}, words[5]), expected);
 }
 
 TEST(FingerprintTest, OutcomeKeepsEveryBitOfItAndItsKey) {

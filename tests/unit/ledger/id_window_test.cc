@@ -31,7 +31,7 @@ class IdWindowTest : public testing::Test {
   }
 
   bool try_add_outcome(std::int64_t origin_time_s) {
-    if (window_.is_too_old(origin_time_s, time_) || window_.is_too_new(origin_time_s, time_)) return false;
+    if (window_.is_too_old(origin_time_s) || window_.may_remove_outcome(origin_time_s, time_)) return false;
     outcomes_.push_back(origin_time_s);
     return true;
   }
@@ -65,7 +65,7 @@ TEST_F(IdWindowTest, LagThatIsLoggedTooHighDoesNotShortenTheRetention) {
   ASSERT_TRUE(try_add_outcome(origin_time_s));
   advance_time(kRetentionS);
   EXPECT_EQ(outcomes_.size(), 1);
-  EXPECT_FALSE(window_.is_too_old(origin_time_s, time_));
+  EXPECT_TRUE(try_add_outcome(origin_time_s));
 }
 
 TEST_F(IdWindowTest, PeriodsOfWrongClocksDeclineNoLaterMessage) {
@@ -87,7 +87,7 @@ TEST_F(IdWindowTest, RemovedOriginTimeIsNeverAcceptedAgain) {
       ASSERT_FALSE(removed_times_s_.contains(origin_time_s));
     }
     if (step % 100 != 0) continue;
-    for (const std::int64_t time_s : removed_times_s_) ASSERT_TRUE(window_.is_too_old(time_s, time_));
+    for (const std::int64_t time_s : removed_times_s_) ASSERT_TRUE(window_.is_too_old(time_s));
   }
   EXPECT_GT(removed_times_s_.size(), 1000);
 }

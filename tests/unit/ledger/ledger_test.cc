@@ -206,9 +206,10 @@ TEST_P(LedgerTest, SnapshotOfManyBlocksRoundTripsAndIsCompact) {
 }
 
 TEST(LedgerMemoryTest, MemoryIsProportionalToTheCapacities) {
-  EXPECT_LT(TestLedger({}).get_memory_bytes(), 470 * kMebibyte);
-  EXPECT_LT(TestLedger({{"max_accounts", 8}, {"max_holds", 8}, {"max_early_releases", 8}}).get_memory_bytes(),
-            kMebibyte + 484 * kKibibyte);
+  EXPECT_LT(TestLedger({}).get_memory_bytes(), 515 * kMebibyte);
+  EXPECT_LT(TestLedger({{"max_accounts", 8}, {"max_holds", 8}, {"max_early_releases", 8}, {"max_card_records", 16}})
+                .get_memory_bytes(),
+            kMebibyte + 804 * kKibibyte);
 }
 
 TEST(LedgerMemoryTest, CreationDoesNotTouchTheTables) {

@@ -1,9 +1,9 @@
-// The expected checksums are those of this file, linked with the ledger of release 0.3.0.
+// The expected checksums are those of this file, linked with the ledger of the release that each test names.
 #include <gtest/gtest.h>
 
 #include "base/checksum.h"
 #include "base/random.h"
-#include "test_ledger.h"
+#include "test_card_ledger.h"
 
 namespace flatlog::ledger {
 namespace {
@@ -64,6 +64,44 @@ TEST(MigrationTest, EveryVersionGivesTheResultsAndSnapshotsOfRelease030) {
   EXPECT_EQ(workload.send_requests(), 2289925827638848985U);
   ledger.load_snapshot(ledger.save_snapshot());
   EXPECT_EQ(workload.send_requests(), 12778745426810303263U);
+}
+
+card::Request draw_card_command(Random& random, std::uint32_t time_s) {
+  const std::uint64_t id = 1 + (random() % 12);
+  if (random() % 20 == 0) {
+    return {.operation = card::Operation::kSetAccount,
+            .account_id = id % 3,
+            .version = time_s,
+            .credit_limit = 1000,
+            .status = static_cast<AccountStatus>(random() % 5 % 3)};
+  }
+  const bool is_post = id % 2 == 0;
+  const bool is_row = random() % 10 == 0;
+  return {.operation = is_post ? card::Operation::kPost : card::Operation::kHold,
+          .flags = static_cast<std::uint8_t>(is_row ? card::kBatch : random() & (card::kForce | card::kReverse)),
+          .id = {is_row ? 1 : id, is_row ? id : 0},
+          .origin_time_s = (time_s / 4 * 4) + static_cast<std::uint32_t>(random() % 3 * 100),
+          .account_id = id % 3,
+          .counterparty_id = is_post ? (id + 1) % 3 : 0,
+          .hold_id = {1 + (id % 5)},
+          .amount = 10 * id,
+          .timeout_s = is_post ? 0 : (is_row ? 40'000'000U : 5U)};
+}
+
+TEST(MigrationTest, Version3GivesTheResultsAndSnapshotsOfRelease040) {
+  card::TestCardLedger ledger({{"max_card_records", 400}, {"id_retention_s", 8}}, 3);
+  Random random(1);
+  std::uint64_t checksum = 0;
+  for (std::uint32_t step = 0; step < 20'000; ++step) {
+    ledger.set_time(step / 10 * kSecond);
+    if (step % 1000 == 0) ledger.get_machine().apply_wall_clock_lag(step % 3 * 100 * kSecond);
+    const card::EncodedRequest command = encode_request(draw_card_command(random, card::kStartTimeS + (step / 10)));
+    checksum = compute_checksum(ledger.apply_command(get_bytes(command)), checksum);
+    if (step % 100 != 0) continue;
+    checksum = compute_checksum(ledger.save_snapshot(), checksum);
+    ledger.load_snapshot(ledger.save_snapshot());
+  }
+  EXPECT_EQ(checksum, 15903564814966636123U);
 }
 
 }  // namespace

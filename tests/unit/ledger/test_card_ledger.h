@@ -47,7 +47,7 @@ class TestCardLedger : public TestLedger {
 
  private:
   static StateMachineOptions add_small_capacities(StateMachineOptions options) {
-    options.insert({{"max_accounts", 100}, {"max_holds", 100}, {"max_early_releases", 10}});
+    options.insert({{"max_accounts", 100}, {"max_holds", 100}, {"max_early_releases", 10}, {"max_card_records", 200}});
     return options;
   }
 };

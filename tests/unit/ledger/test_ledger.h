@@ -55,8 +55,13 @@ class TestLedger {
   explicit TestLedger(const StateMachineOptions& options, StateMachineVersion version = 1,
                       const StateMachineType& type = get_ledger_type())
       : machine_(type.create(options, arena_)) {
-    machine_->apply_version(version);
+    raise_version(version, 0x5EC2E7);
     machine_->apply_settings(machine_->get_local_settings());
+  }
+
+  void raise_version(StateMachineVersion version, std::uint64_t secret) const {
+    machine_->apply_version(version);
+    machine_->apply_version_secret(secret);
   }
 
   [[nodiscard]] StateMachine& get_machine() const { return *machine_; }
