@@ -17,6 +17,8 @@ struct BackupOptions {
   // Backups and archives of the cluster. Without a majority, they supply the snapshot or the entries that the nodes
   // lack, also where that lets a damaged node's later entries be used.
   std::vector<std::filesystem::path> source_directories = {};
+  // Where no node can read an entry, accepts a node's later state whose results no majority has confirmed.
+  bool allows_unconfirmed_state = false;
 };
 
 struct BackupResult {
@@ -30,12 +32,13 @@ struct BackupResult {
   // Not 0 if a damaged node has a corrupt snapshot at this index, which is above last_index. The entries in between
   // were committed, and are missing.
   Index corrupt_snapshot_index = 0;
+  Index unconfirmed_snapshot_index = 0;  // Not 0 if BackupOptions::allows_unconfirmed_state was needed.
 };
 
 // Creates `directory`, which must not exist, with a snapshot and the entries after it. They include every command
 // that was acknowledged before the call. Unless a majority of the voters answers and has a leader, each replica must
 // send an undamaged log or be in lost_replica_ids, and no node that answers may reach one that does not. The directory
-// appears only when it is complete and synced.
+// appears only when it is complete and synced. After an error without a majority, the incomplete one is kept.
 BackupResult create_backup(const std::filesystem::path& config_path, const std::filesystem::path& directory,
                            const BackupOptions& options = {});
 
@@ -60,12 +63,15 @@ struct RestoreOptions {
   // Only a backup of release 0.3.0 or later records its end. Any other source may be an outdated or partial copy, and
   // needs either last_index or this flag, which accepts its last entry.
   bool allows_unrecorded_end = false;
+  // Accepts a configuration whose StateMachineSettings::parameters differ from those of the restored state.
+  bool allows_changed_settings = false;
 };
 
 struct RestoreResult {
   Index last_index = 0;
-  std::uint64_t state_checksum = 0;  // Equals the original cluster's at last_index.
-  Index first_new_index = 0;         // Of the new cluster's first entry, far above any index of the original.
+  std::uint64_t state_checksum = 0;   // Equals the original cluster's at last_index.
+  Index first_new_index = 0;          // Of the new cluster's first entry, far above any index of the original.
+  Nanoseconds last_timestamp_ns = 0;  // The log time at last_index.
 };
 
 // Creates the data directories of the new cluster in `config_path`, in place of `flatlog format`.

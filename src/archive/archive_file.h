@@ -23,6 +23,9 @@ inline constexpr std::uint32_t kArchiveVersionAfterGap = 2;
 // The last index of a backup that is still being written, or whose headers are unreadable. No entries reach it.
 inline constexpr Index kUnknownBackupLastIndex = kMaxIndex;
 
+// A backup's directory has this suffix, and a process id, until it is complete.
+inline constexpr std::string_view kIncompleteBackupInfix = ".incomplete-";
+
 enum class ArchiveFileType : std::uint32_t {
   kEntries = 1,
   kSnapshot = 2,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/logging.h"
 #include "base/units.h"
 #include "protocol/entry_chain.h"
 #include "protocol/tail_rank.h"
@@ -12,6 +13,10 @@ namespace flatlog {
 namespace {
 
 constexpr std::size_t kReadSizeBytes = 128 * kKibibyte;
+// Every release starts a backup's next file with the first batch that it appends at or above this size. It is also the
+// default of an archive.
+constexpr std::uint64_t kFullFileSizeBytes = 256 * kMebibyte;
+constexpr std::uint64_t kMaxBatchSizeBytes = 128 * kKibibyte;
 
 class FileInput final : public SnapshotInput {
  public:
@@ -49,10 +54,38 @@ std::optional<ArchiveFileName> find_intact_header(const std::filesystem::path& d
   return std::nullopt;
 }
 
+// Whether truncation or corruption may have destroyed a trailer. An interrupted append of as few bytes also counts,
+// because an entry starts with a checksum, which can have any value.
+bool may_have_damaged_trailer(const std::filesystem::path& path, std::uint64_t synced_size_bytes) {
+  const std::uint64_t end_offset = sizeof(ArchiveHeader) + synced_size_bytes;
+  const std::uint64_t file_size_bytes = std::filesystem::file_size(path);
+  return file_size_bytes != end_offset && file_size_bytes <= end_offset + sizeof(kArchiveTrailer);
+}
+
+// For files without trailers. An archive's file size is a multiple of 1 MiB, which the previous file shows.
+bool is_last_file_full(std::span<const ArchiveFileName> names, std::uint64_t size_bytes) {
+  const auto has_reached_limit = [](std::uint64_t content_bytes, std::uint64_t limit_bytes) {
+    return limit_bytes > 0 && content_bytes >= limit_bytes && content_bytes < limit_bytes + kMaxBatchSizeBytes;
+  };
+  if (has_reached_limit(size_bytes, kFullFileSizeBytes)) return true;
+  const std::uint64_t limit_bytes = size_bytes / kMebibyte * kMebibyte;
+  if (!has_reached_limit(size_bytes, limit_bytes)) return false;
+  if (may_have_damaged_trailer(names.back().path, size_bytes)) return true;
+  if (names.size() < 2) return false;
+  const ArchiveFile previous(names[names.size() - 2], ArchiveFile::Access::kReadChain);
+  return !previous.has_trailer() && has_reached_limit(previous.get_header().synced_size_bytes, limit_bytes);
+}
+
 // Returns the last index before the newest recorded gap of `directory`, or 0.
 Index find_last_gap_base_index(const std::filesystem::path& directory) {
   const std::vector<ArchiveFileName> names = list_archive_files(directory, ArchiveFileType::kGap);
   return names.empty() ? 0 : names.back().base_index;
+}
+
+// Only the name identifies what a killed backup of version 0.2 has left.
+bool has_incomplete_backup_name(const std::filesystem::path& directory) {
+  const std::string extension = std::filesystem::canonical(directory).extension();
+  return extension.starts_with(kIncompleteBackupInfix);
 }
 
 // Returns the last index before the .uncommitted file in the directory of `names`, or nullopt.
@@ -239,7 +272,8 @@ ArchiveReader::ArchiveReader(std::span<const std::filesystem::path> directories,
   for (const std::filesystem::path& directory : directories) {
     const std::vector<ArchiveFileName> names = list_archive_files(directory, ArchiveFileType::kEntries);
     if (names.empty()) throw_error("{} has no .entries file; name a backup or archive directory", directory.string());
-    const Index backup_last_index = read_backup_last_index(names);
+    Index backup_last_index = read_backup_last_index(names);
+    if (backup_last_index == 0 && has_incomplete_backup_name(directory)) backup_last_index = kUnknownBackupLastIndex;
     if (const std::optional<ArchiveFileName> name = find_intact_header(directory)) {
       if (!std::exchange(has_origin, true))
         origin_ = ArchiveFile(*name, ArchiveFile::Access::kReadChain).get_header().origin;
@@ -291,12 +325,18 @@ EntryId ArchiveReader::read_snapshot(
     Index max_index, const std::function<void(const ArchiveHeader&, SnapshotInput&)>& read_content) const {
   const auto end = std::ranges::upper_bound(snapshot_files_, max_index, {}, &ArchiveFileName::base_index);
   if (end == snapshot_files_.begin()) return {};
-  try {
-    verify_snapshot(open_file(*std::prev(end)));
-  } catch (const Error& error) {
-    throw IncompleteArchive(std::prev(end)->base_index - 1, error.what());
+  auto name = std::prev(end);
+  for (;; --name) {
+    try {
+      verify_snapshot(open_file(*name));
+      break;
+    } catch (const Error& error) {
+      const bool has_copy = name != snapshot_files_.begin() && std::prev(name)->base_index == name->base_index;
+      if (!has_copy) throw CorruptSnapshot(name->base_index - 1, error.what());
+      log_message(LogLevel::kWarning, "{}", error.what());
+    }
   }
-  ArchiveFile file = open_file(*std::prev(end));
+  ArchiveFile file = open_file(*name);
   FileInput input(file);
   read_content(file.get_header(), input);
   return file.get_header().base_id;
@@ -412,9 +452,11 @@ void ArchiveReader::check_newest_files_are_present(Index last_index) const {
     const ArchiveFile file = open_file(names.back(), ArchiveFile::Access::kReadChain);
     const Index backup_last_index = file.get_header().get_backup_last_index();
     const bool has_trailer = file.has_trailer();
+    const bool is_full =
+        has_trailer || (backup_last_index == 0 && is_last_file_full(names, file.get_header().synced_size_bytes));
     const Index gap_base_index = find_last_gap_base_index(names.back().path.parent_path());
     // Without its header, a file may have been truncated at an entry boundary.
-    const bool may_continue = has_trailer || (file.is_header_reconstructed() && read_backup_last_index(names) == 0);
+    const bool may_continue = is_full || (file.is_header_reconstructed() && read_backup_last_index(names) == 0);
     if (!may_continue && gap_base_index < std::max<Index>(names.back().base_index, 1)) continue;
     const Index end_index = find_last_id(names, kMaxIndex).index;
     const bool is_final = has_trailer || (gap_base_index > 0 && gap_base_index >= end_index);
@@ -430,8 +472,9 @@ void ArchiveReader::check_newest_files_are_present(Index last_index) const {
     };
     if (std::ranges::any_of(directory_files_, has_successor)) continue;
     const std::filesystem::path& path = names.back().path;
-    const char* evidence = is_final ? "is full or precedes a gap, so its directory lacks"
-                                    : "has a corrupt header, so its directory may lack";
+    const char* evidence = is_final  ? "is full or precedes a gap, so its directory lacks"
+                           : is_full ? "is full, so its directory probably lacks"
+                                     : "has a corrupt header, so its directory may lack";
     const std::string message =
         fmt::format("{} {} the entries from index {}; copy all files, or stop at index {} with --to", path.string(),
                     evidence, end_index + 1, last_index);

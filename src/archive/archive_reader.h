@@ -29,6 +29,12 @@ class ArchiveGap : public IncompleteArchive {
   using IncompleteArchive::IncompleteArchive;
 };
 
+// No copy of the snapshot at get_last_index() + 1 is intact.
+class CorruptSnapshot : public IncompleteArchive {
+ public:
+  using IncompleteArchive::IncompleteArchive;
+};
+
 // Reads the entries of one file, and verifies their chain.
 class EntryFileReader {
  public:
@@ -113,7 +119,7 @@ class ArchiveReader {
   }
 
   // Verifies the newest snapshot at or below `max_index`, and passes it to `load_content`. Returns its
-  // last entry, or zeros if there is none.
+  // last entry, or zeros if there is none. Throws CorruptSnapshot before that call.
   EntryId load_snapshot(Index max_index, const std::function<void(SnapshotInput&)>& load_content) const;
   // The same, with the file's header.
   EntryId read_snapshot(Index max_index,

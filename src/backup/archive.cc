@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "config/config_file.h"
 #include "flatlog/backup.h"
+#include "protocol/entry_chain.h"
 #include "stream/remote_log.h"
 #include "stream/restored_index.h"
 
@@ -96,8 +97,14 @@ void skip_gap(RemoteLog& log, EntryStream& stream, ArchiveWriter& writer, const 
   }
   if (available_index > options.last_index) throw error;
   if (available_index <= next_index) return;
-  writer.skip_to_index(available_index);
   stream.seek_to_index(available_index);
+  // No entry has arrived since the last gap, whose file records only its first index.
+  if (is_index_only(writer.get_last_id()) && writer.find_gap_index() != 0) {
+    writer.start_at_index(available_index);
+    log_message(LogLevel::kWarning, "the gap of the archive extends to entry {}", available_index - 1);
+    return;
+  }
+  writer.skip_to_index(available_index);
   log_message(LogLevel::kWarning, "the archive lacks entries {} to {}, which no reachable node retains", next_index,
               available_index - 1);
 }
@@ -112,6 +119,7 @@ bool append_interval(EntryStream& stream, ArchiveWriter& writer) {
     has_caught_up |= stream.get_commit_index() > 0 && stream.get_next_index() > stream.get_commit_index();
   }
   writer.sync_entries();
+  writer.start_file_if_full();
   return has_caught_up;
 }
 

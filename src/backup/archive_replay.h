@@ -1,19 +1,23 @@
 #pragma once
 
+#include <map>
+#include <string>
+
 #include "archive/archive_reader.h"
 #include "session/replicated_state.h"
 
 namespace flatlog {
 
-// Brings the new `state` to `last_index`, or to the end of `reader` if that is kMaxIndex.
-inline void replay_archive(const ArchiveReader& reader, Index last_index, ReplicatedState& state) {
-  const EntryId base_id = reader.load_snapshot(last_index, [&](SnapshotInput& input) { state.load_snapshot(input); });
-  ProgressLog progress("replaying the entries");
-  reader.read_entries(base_id.index + 1, last_index, base_id, [&](const Entry& entry) {
-    state.apply_entry(entry);
-    progress.add_bytes(get_entry_size(entry.payload.size()));
-  });
-  if (state.get_applied_id().index == 0) throw_error("there is no entry to restore; the first entry has index 1");
-}
+// Brings the new `state` to `last_index`, or to the end of `reader` if that is kMaxIndex. The entries after an older
+// snapshot replace a corrupt one.
+void replay_archive(const ArchiveReader& reader, Index last_index, ReplicatedState& state);
+
+// Returns the settings that are in force at the end of `reader`, without a replay. `state` is new, and is left
+// unusable.
+ClusterSettings read_last_settings(const ArchiveReader& reader, ReplicatedState& state);
+
+// Returns, by key, each parameter of `logged` that a cluster with the local settings of `state` would change.
+std::map<std::string, std::uint64_t> list_changed_parameters(const ClusterSettings& logged,
+                                                             const ReplicatedState& state);
 
 }  // namespace flatlog

@@ -39,10 +39,11 @@ void complete_rollover(const ArchiveFileName& previous_name) {
   }
 }
 
-// Durably copies the file at `path`, which is corrupt at `damaged_index`, to a subdirectory beside it.
-void copy_damaged_file(const std::filesystem::path& path, Index damaged_index) {
+// Durably copies the file at `path`, which is corrupt at `damaged_index`, to a subdirectory beside it. Returns the
+// path of the copy.
+std::filesystem::path copy_damaged_file(const std::filesystem::path& path, Index damaged_index) {
   const std::filesystem::path directory = path.parent_path() / fmt::format("{:020}.damaged", damaged_index);
-  const std::filesystem::path copy_path = directory / path.filename();
+  std::filesystem::path copy_path = directory / path.filename();
   create_private_directory(directory);
   std::error_code error;
   std::filesystem::copy_file(path, copy_path, std::filesystem::copy_options::overwrite_existing, error);
@@ -53,9 +54,7 @@ void copy_damaged_file(const std::filesystem::path& path, Index damaged_index) {
   const FileDescriptor copy(open(copy_path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!copy.is_open() || fsync(copy.get()) != 0) throw_system_error("cannot sync {}", copy_path.native());
   sync_directory_entries(directory);
-  log_message(LogLevel::kWarning,
-              "{} is corrupt at entry {}, where a gap starts; to restore its later entries, add --from {}",
-              path.string(), damaged_index, directory.string());
+  return copy_path;
 }
 
 // Damage can begin or end inside `stored`, so either part suffices: the checksum, or the fields from the term to the
@@ -145,14 +144,31 @@ Index ArchiveWriter::find_gap_index() {
   return gap_names_.empty() ? 0 : gap_names_.front().base_index + 1;
 }
 
+bool ArchiveWriter::is_file_full() const {
+  return file_ && file_->get_position() >= std::max(file_size_bytes_, damaged_size_bytes_);
+}
+
+void ArchiveWriter::start_file_if_full() {
+  if (is_file_full()) start_file({});
+}
+
 void ArchiveWriter::append_entries(Bytes entries) {
   if (entries.empty()) return;
-  if (!file_ || file_->get_position() >= std::max(file_size_bytes_, damaged_size_bytes_)) start_file(entries);
+  if (!file_ || is_file_full()) start_file(entries);
   // A write would extend a truncated file with zeros.
   if (file_->get_position() == file_->get_header().synced_size_bytes) file_->check_path();
+  // The histories may diverge inside the damage, which only a later entry reveals.
+  if (!unverified_headers_.empty() && repair_copy_path_.empty()) {
+    repair_copy_path_ = copy_damaged_file(file_->get_path(), last_id_.index + 1);
+  }
   check_overwritten_entries(entries);
   file_->append_bytes(entries);
   while (const std::optional<Entry> entry = take_entry(entries)) last_id_ = entry->get_id();
+  if (repair_copy_path_.empty() || !unverified_headers_.empty()) return;
+  sync_entries();
+  std::filesystem::remove(repair_copy_path_);
+  std::error_code error;
+  std::filesystem::remove(std::exchange(repair_copy_path_, {}).parent_path(), error);
 }
 
 void ArchiveWriter::check_overwritten_entries(Bytes entries) {
@@ -188,8 +204,8 @@ void ArchiveWriter::throw_conflict(Bytes common_entries, Index conflict_index) {
   publish_empty_file(ArchiveFileType::kConflict);
   throw_error(
       "the cluster's log differs from entry {} in {}, so the cluster was rolled back to old disks or that entry is "
-      "corrupt; keep this archive, and use a new directory",
-      conflict_index, name.path.string());
+      "corrupt; keep this archive, and use a new directory. {} is that file before its repair",
+      conflict_index, name.path.string(), repair_copy_path_.string());
 }
 
 void ArchiveWriter::append_snapshot(const SnapshotInfo& info, SnapshotInput& content) {
@@ -225,7 +241,12 @@ void ArchiveWriter::store_snapshot(const SnapshotInfo& info, SnapshotInput& cont
 void ArchiveWriter::skip_to_index(Index index) {
   CHECK(index > last_id_.index + 1);
   sync_entries();
-  if (file_ && file_->get_position() < damaged_size_bytes_) copy_damaged_file(file_->get_path(), last_id_.index + 1);
+  if (file_ && file_->get_position() < damaged_size_bytes_) {
+    const std::filesystem::path copy_path = copy_damaged_file(file_->get_path(), last_id_.index + 1);
+    log_message(LogLevel::kWarning,
+                "{} is corrupt at entry {}, where a gap starts; to restore its later entries, add --from {}",
+                file_->get_path().string(), last_id_.index + 1, copy_path.parent_path().string());
+  }
   publish_empty_file(ArchiveFileType::kGap);
   if (file_) {
     // Entries after unsynced damage are part of the gap.
@@ -295,6 +316,7 @@ void ArchiveWriter::start_file(Bytes entries) {
   file_->publish_file();
   damaged_size_bytes_ = 0;
   unverified_headers_.clear();
+  repair_copy_path_.clear();
   // Afterwards, so that a crash leaves a complete archive.
   if (previous_file) previous_file->write_trailer();
 }

@@ -30,6 +30,8 @@ class ArchiveWriter {
   // Precondition: `entries` are verified, and follow get_last_id(). Records a conflict and throws if they would
   // overwrite a different entry.
   void append_entries(Bytes entries);
+  // A reader takes a full last file for a sign that its successor is missing.
+  void start_file_if_full();
   // Stores a snapshot above get_last_id(), and continues after it.
   void append_snapshot(const SnapshotInfo& info, SnapshotInput& content);
   // Stores a snapshot, and leaves get_last_id() unchanged.
@@ -51,6 +53,7 @@ class ArchiveWriter {
   void record_backup_end(Index last_index);
 
  private:
+  [[nodiscard]] bool is_file_full() const;
   void check_overwritten_entries(Bytes entries);
   // `common_entries` follow get_last_id(), and are known to be those of the archive's history.
   [[noreturn]] void throw_conflict(Bytes common_entries, Index conflict_index);
@@ -72,6 +75,7 @@ class ArchiveWriter {
   std::uint64_t damaged_size_bytes_ = 0;
   // Of those entries that no append has reached, by content position.
   std::map<std::uint64_t, EntryHeader> unverified_headers_;
+  std::filesystem::path repair_copy_path_;  // Of file_ before the first append, until appends have matched all those.
 };
 
 }  // namespace flatlog

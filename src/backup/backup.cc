@@ -10,7 +10,6 @@
 #include "base/logging.h"
 #include "config/config_file.h"
 #include "os/private_directory.h"
-#include "os/scoped_directory.h"
 
 namespace flatlog {
 namespace {
@@ -51,8 +50,8 @@ void check_replicas_are_lost(RemoteLog& log, const LogEndSet& logs, const Backup
   for (const LogEnd& log_end : logs.log_ends) nodes.push_back(log.get_config().get_node(log_end.node_id));
   // A restart with this version would lose the entries that a node has not written.
   for (const ReplicaId id : check_no_node_is_hidden(log, nodes)) {
-    log_message(LogLevel::kWarning, "node {} runs version 0.3, and cannot report whether it reaches the lost replicas",
-                id);
+    log_message(LogLevel::kWarning,
+                "node {} runs an earlier version, and cannot report whether it reaches the lost replicas", id);
   }
 }
 
@@ -69,26 +68,37 @@ BackupResult write_backup(RemoteLog& log, const fs::path& directory, const LogEn
   const auto append_snapshot = [&](Term /*term*/, const SnapshotInfo& info, SnapshotInput& content) {
     writer.append_snapshot(info, content);
   };
-  if (!stream.download_snapshot(append_snapshot)) stream.seek_to_index(1);
-  BackupResult result{.snapshot_index = writer.get_last_id().index};
-
-  Index commit_index = 0;
-  for (const LogEnd& log_end : log_ends) {
-    commit_index = std::max(commit_index, log_end.commit_index);
-    result.node_ids.push_back(log_end.node_id);
-  }
+  BackupResult result;
+  for (const LogEnd& log_end : log_ends) result.node_ids.push_back(log_end.node_id);
   const auto copy_committed_entries = [&] {
-    if (copy_entries(stream, writer, commit_index, log.get_entry_timeout_ns())) return;
+    if (copy_entries(stream, writer, logs.get_commit_index(), log.get_entry_timeout_ns())) return;
     throw_error("no node sends entry {}, although it is committed; check `flatlog status`", stream.get_next_index());
   };
-  try {
-    copy_committed_entries();
-  } catch (const ClusterUnavailable&) {
-    // A node that finds its log corrupt writes a snapshot, but cannot publish it without a majority.
-    if (logs.has_majority(log.get_config()) || !skip_to_unconfirmed_snapshot(log, log_ends, writer)) throw;
-    result.snapshot_index = writer.get_last_id().index;
-    stream.seek_after_entry(writer.get_last_id());
-    copy_committed_entries();
+  // Without a majority, a corrupt log or a disk that blocks reads may hide entries that only one node has.
+  bool has_tried_entries = false;
+  const auto try_bridge_hole = [&] {
+    if (logs.has_majority(log.get_config())) return false;
+    if (append_source_entries(options.source_directories, log.get_config(), writer)) return true;
+    if (!has_tried_entries) return true;
+    if (skip_to_published_snapshot(log, log_ends, writer)) return true;
+    if (!skip_to_unconfirmed_snapshot(log, log_ends, options, writer)) return false;
+    result.unconfirmed_snapshot_index = writer.get_last_id().index;
+    return true;
+  };
+  for (bool needs_snapshot = true;; needs_snapshot = false) {
+    try {
+      if (!needs_snapshot || !stream.download_snapshot(append_snapshot)) stream.seek_after_entry(writer.get_last_id());
+      has_tried_entries = true;
+      copy_committed_entries();
+      break;
+    } catch (const ClusterUnavailable& error) {
+      if (try_bridge_hole()) continue;
+      if (logs.has_majority(log.get_config())) throw;
+      throw_error(
+          "no node sends entry {} or a later snapshot: {}\nKeep the nodes running, because their memory may hold the "
+          "only copy of later commands. Run `flatlog recover` with a backup or archive that has that entry in --from",
+          writer.get_last_id().index + 1, error.what());
+    }
   }
   while (!select_uncommitted_entries(log_ends, writer.get_last_id()).empty() &&
          copy_entries(stream, writer, stream.get_next_index(), kCommitTimeoutNs)) {
@@ -104,9 +114,9 @@ BackupResult write_backup(RemoteLog& log, const fs::path& directory, const LogEn
     entries = salvaged.tail;
     result.detached_directories = salvaged.detached_directories;
     result.corrupt_snapshot_index = salvaged.corrupt_snapshot_index;
-    const std::vector<ArchiveFileName> snapshots = list_archive_files(directory, ArchiveFileType::kSnapshot);
-    if (!snapshots.empty()) result.snapshot_index = snapshots.back().base_index;
   }
+  const std::vector<ArchiveFileName> snapshots = list_archive_files(directory, ArchiveFileType::kSnapshot);
+  if (!snapshots.empty()) result.snapshot_index = snapshots.back().base_index;
   writer.store_uncommitted_entries(entries);
   result.last_index = result.commit_index = writer.get_last_id().index;
   while (take_entry(entries)) ++result.last_index;
@@ -116,34 +126,51 @@ BackupResult write_backup(RemoteLog& log, const fs::path& directory, const LogEn
   return result;
 }
 
+BackupResult retry_backup(RemoteLog& log, const fs::path& directory, const LogEndSet& logs,
+                          const BackupOptions& options) {
+  Index min_snapshot_index = 1;
+  for (std::size_t attempt_count = 1;; ++attempt_count) {
+    try {
+      return write_backup(log, directory, logs, options, min_snapshot_index);
+    } catch (const IndexNotRetained& error) {
+      if (attempt_count == kMaxAttemptCount) {
+        throw_error("the log wrapped during each of {} snapshot downloads; raise segment_count, or use a faster link",
+                    attempt_count);
+      }
+      // The snapshot may have come from a node that is far behind.
+      min_snapshot_index = std::max<Index>(error.get_first_available_index(), 2) - 1;
+      fs::remove_all(directory);
+    }
+  }
+}
+
 }  // namespace
 
 BackupResult create_backup(RemoteLog& log, const fs::path& directory, const BackupOptions& options) {
   const fs::path path = normalize_backup_path(directory);
   if (fs::exists(path)) throw_error("{} exists; a backup needs a new directory", path.string());
+  log.enable_backup_slots();
   const LogEndSet logs = log.read_log_ends();
   check_logs_are_complete(log.get_config(), logs, options);
   check_replicas_are_lost(log, logs, options);
-  Index min_snapshot_index = 1;
-  for (std::size_t attempt_count = 1;; ++attempt_count) {
-    try {
-      const fs::path temporary_path = get_incomplete_backup_path(path);
-      if (fs::exists(temporary_path)) {
-        throw_error("{} is left from an interrupted backup; delete it", temporary_path.string());
-      }
-      const ScopedDirectory temporary(temporary_path);
-      BackupResult result = write_backup(log, temporary.get_path(), logs, options, min_snapshot_index);
-      fs::rename(temporary.get_path(), path);
-      sync_directory_entries(path.parent_path());
-      for (fs::path& detached_directory : result.detached_directories) detached_directory = path / detached_directory;
-      return result;
-    } catch (const IndexNotRetained& error) {
-      // The snapshot may have come from a node that is far behind.
-      min_snapshot_index = std::max<Index>(error.get_first_available_index(), 2) - 1;
-      if (attempt_count < kMaxAttemptCount) continue;
-      throw_error("the log wrapped during each of {} snapshot downloads; raise segment_count, or use a faster link",
-                  attempt_count);
+  const fs::path temporary_path = get_incomplete_backup_path(path);
+  if (fs::exists(temporary_path)) {
+    throw_error("{} is left from an interrupted backup; move it away", temporary_path.string());
+  }
+  try {
+    BackupResult result = retry_backup(log, temporary_path, logs, options);
+    fs::rename(temporary_path, path);
+    sync_directory_entries(path.parent_path());
+    for (fs::path& detached_directory : result.detached_directories) detached_directory = path / detached_directory;
+    return result;
+  } catch (const std::exception& error) {
+    std::error_code ignored_error;
+    if (logs.has_majority(log.get_config()) || fs::is_empty(temporary_path, ignored_error) || ignored_error) {
+      fs::remove_all(temporary_path, ignored_error);
+      throw;
     }
+    throw_error("{}\nThe incomplete backup {} is kept, because it may be the only copy of its entries", error.what(),
+                temporary_path.string());
   }
 }
 

@@ -27,19 +27,20 @@ std::vector<ReplicaId> check_no_node_is_hidden(RemoteLog& log, std::span<const N
     const bool has_timed_out = log.get_clock().get_monotonic_ns() >= deadline_ns;
     std::vector<ReplicaId> old_ids;
     std::string contact;
-    for (const auto& [id, result] : log.probe_nodes(answering_nodes)) {
-      if (!result) {
-        old_ids.push_back(id);
-        continue;
-      }
-      for (const Member& node : result->reached_nodes) {
+    for (const auto& [id, probe] : log.probe_nodes(answering_nodes)) {
+      if (!probe.is_complete) old_ids.push_back(id);
+      for (const Member& node : probe.result.reached_nodes) {
         if (!is_hidden(node.id)) continue;
         throw_hidden_node(
             fmt::format("node {} reaches node {} at {}:{}", id, node.id, node.address.get_host(), node.address.port));
       }
+      if (const auto reached_id = std::ranges::find_if(probe.reached_ids, is_hidden);
+          reached_id != probe.reached_ids.end()) {
+        throw_hidden_node(fmt::format("node {} reaches node {}", id, *reached_id));
+      }
       // The hidden node may be the only one that can dial.
-      const auto* const sender_id = std::ranges::find_if(result->contact_ids, is_hidden);
-      if (sender_id != result->contact_ids.end()) {
+      const auto* const sender_id = std::ranges::find_if(probe.result.contact_ids, is_hidden);
+      if (sender_id != probe.result.contact_ids.end()) {
         contact = fmt::format("node {} receives messages from node {}", id, *sender_id);
       }
     }

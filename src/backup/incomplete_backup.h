@@ -5,6 +5,8 @@
 
 #include <filesystem>
 
+#include "archive/archive_file.h"
+
 namespace flatlog {
 
 // Returns `directory` as an absolute path without a trailing separator.
@@ -15,7 +17,7 @@ inline std::filesystem::path normalize_backup_path(const std::filesystem::path& 
 
 // Returns where this process writes the backup `directory` until it is complete.
 inline std::filesystem::path get_incomplete_backup_path(const std::filesystem::path& directory) {
-  return fmt::format("{}.incomplete-{}", normalize_backup_path(directory).string(), getpid());
+  return fmt::format("{}{}{}", normalize_backup_path(directory).string(), kIncompleteBackupInfix, getpid());
 }
 
 }  // namespace flatlog

@@ -148,53 +148,108 @@ bool append_stored_snapshot(RemoteLog& log, const std::vector<LogEnd>& log_ends,
   return writer.get_last_id().index > initial_index;
 }
 
+// Recognizes a recovered entry whose stored copy has a corrupt index. Log time never decreases along the log.
+class RecoveredEntrySet {
+ public:
+  RecoveredEntrySet(ArchiveWriter& writer, Bytes tail) : next_index_(writer.get_last_id().index + 1) {
+    writer.sync_entries();
+    const std::vector<ArchiveFileName> names = list_archive_files(writer.get_directory(), ArchiveFileType::kEntries);
+    for (const ArchiveFileName& name : std::span(names).last(std::min<std::size_t>(names.size(), 2))) {
+      ArchiveFile file(name, ArchiveFile::Access::kRead);
+      for (EntryFileReader reader(file); const std::optional<Entry> entry = reader.read_entry();) {
+        if (std::exchange(timestamp_ns_, entry->header.timestamp_ns) != entry->header.timestamp_ns) checksums_.clear();
+        checksums_.push_back(entry->header.checksum);
+      }
+    }
+    while (const std::optional<Entry> entry = take_entry(tail)) {
+      checksums_.push_back(entry->header.checksum);
+      ++next_index_;
+    }
+  }
+
+  // The entry after the recovered ones may itself be the corrupt one, and then have any timestamp.
+  [[nodiscard]] bool contains_entry(const EntryHeader& header) const {
+    return std::ranges::count(checksums_, header.checksum) > 0 ||
+           (header.timestamp_ns < timestamp_ns_ && header.index != next_index_);
+  }
+
+ private:
+  Index next_index_;
+  Nanoseconds timestamp_ns_ = 0;          // Of the last committed entry.
+  std::vector<std::uint64_t> checksums_;  // Of the entries from that time on.
+};
+
 // Writes each chain of one node's entries to an archive of its own, since no checksum connects it to the others.
 class DetachedEntryWriter {
  public:
-  DetachedEntryWriter(std::filesystem::path directory, const Config& config, ReplicaId node_id)
+  // `recovered` outlives this object.
+  DetachedEntryWriter(std::filesystem::path directory, const Config& config, ReplicaId node_id,
+                      const RecoveredEntrySet& recovered)
       : directory_(std::move(directory)),
         origin_(make_archive_origin(config.cluster_id, config.state_machine)),
-        node_id_(node_id) {}
+        node_id_(node_id),
+        recovered_(recovered) {}
 
   // `bytes` is `entry` in wire format. Returns the first index of the chain that verifies its header, or kMaxIndex.
   Index append_entry(const Entry& entry, Bytes bytes) {
-    const bool continues_chain = writer_ && verify_entry(entry, writer_->get_last_id());
-    if (!continues_chain) {
-      if (!verify_successor(entry, {.index = entry.header.index - 1})) return kMaxIndex;
-      first_index_ = entry.header.index;
-      if (writer_) writer_->sync_entries();
-      names_.emplace_back(fmt::format("detached-node-{}-{}", node_id_, names_.size() + 1));
-      writer_.emplace(directory_ / names_.back(), origin_, std::numeric_limits<std::uint64_t>::max())
-          .start_at_index(entry.header.index);
+    if (first_index_ != 0 && verify_entry(entry, last_id_)) {
+      if (!first_entry_.empty()) start_archive();
+      CHECK(writer_.has_value());
+      writer_->append_entries(bytes);
+      last_id_ = entry.get_id();
+      return first_index_;
     }
-    writer_->append_entries(bytes);
-    return continues_chain ? first_index_ : kMaxIndex;
+    if (!verify_successor(entry, {.index = entry.header.index - 1})) return kMaxIndex;
+    finish_chain();
+    first_entry_.assign(bytes.begin(), bytes.end());
+    first_index_ = entry.header.index;
+    last_id_ = entry.get_id();
+    return kMaxIndex;
   }
 
   // Returns the names of the archives.
   std::vector<std::filesystem::path> finish_archives() {
-    if (writer_) writer_->sync_entries();
+    finish_chain();
     return names_;
   }
 
  private:
+  void start_archive() {
+    names_.emplace_back(fmt::format("detached-node-{}-{}", node_id_, names_.size() + 1));
+    writer_.emplace(directory_ / names_.back(), origin_, std::numeric_limits<std::uint64_t>::max());
+    writer_->start_at_index(first_index_);
+    writer_->append_entries(std::exchange(first_entry_, {}));
+  }
+
+  // Only a successor proves the index of a chain's first entry.
+  void finish_chain() {
+    if (!first_entry_.empty() && !recovered_.contains_entry(load_struct<EntryHeader>(first_entry_))) start_archive();
+    if (writer_) writer_->sync_entries();
+    writer_.reset();
+  }
+
   std::filesystem::path directory_;
   ArchiveOrigin origin_;
   ReplicaId node_id_;
+  const RecoveredEntrySet& recovered_;
   std::vector<std::filesystem::path> names_;
   std::optional<ArchiveWriter> writer_;
-  Index first_index_ = 0;  // Of writer_.
+  // Of the current chain.
+  std::vector<std::byte> first_entry_;  // Until it is written.
+  Index first_index_ = 0;
+  EntryId last_id_;
 };
 
 // Saves the entries of node `id` that may follow the root of `tree` after a hole, and cancels the part of result.tail
 // that they prove to be replaced.
-void save_detached_entries(RemoteLog& log, ReplicaId id, const EntryTree& tree, const ArchiveWriter& writer,
+void save_detached_entries(RemoteLog& log, ReplicaId id, const EntryTree& tree, ArchiveWriter& writer,
                            SalvageResult& result) {
   const EntryId& root = writer.get_last_id();
   TailRank rank{.last_entry = {root.term, root.index}};
   for (Bytes tail = result.tail; const std::optional<Entry> entry = take_entry(tail);) rank.add_entry(entry->header);
   Index cancelled_index = kMaxIndex;
-  DetachedEntryWriter detached(writer.get_directory(), log.get_config(), id);
+  const RecoveredEntrySet recovered(writer, result.tail);
+  DetachedEntryWriter detached(writer.get_directory(), log.get_config(), id, recovered);
   log.read_stored_entries(id, root.index + 1, [&](Bytes entries) {
     for (Bytes remaining = entries; const std::optional<Entry> entry = take_entry(remaining); entries = remaining) {
       const EntryHeader& header = entry->header;
@@ -213,18 +268,55 @@ void save_detached_entries(RemoteLog& log, ReplicaId id, const EntryTree& tree, 
 
 }  // namespace
 
-bool skip_to_unconfirmed_snapshot(RemoteLog& log, const std::vector<LogEnd>& log_ends, ArchiveWriter& writer) {
+bool append_source_entries(const std::vector<std::filesystem::path>& source_directories, const Config& config,
+                           ArchiveWriter& writer) {
+  if (source_directories.empty()) return false;
+  writer.sync_entries();
+  const Index initial_index = writer.get_last_id().index;
+  const ArchiveReader archive = open_sources(source_directories, config, writer);
+  read_archived_entries(archive, writer.get_last_id(), [&](Bytes entries) { writer.append_entries(entries); });
+  return writer.get_last_id().index > initial_index;
+}
+
+bool skip_to_published_snapshot(RemoteLog& log, const std::vector<LogEnd>& log_ends, ArchiveWriter& writer) {
+  const auto append_snapshot = [&](Term /*term*/, const SnapshotInfo& info, SnapshotInput& content) {
+    skip_to_snapshot(writer, info, content);
+  };
+  const EntryStreamOptions options{
+      .first_index = writer.get_last_id().index + 1, .unavailable_timeout_ns = 0, .retention_timeout_ns = 0};
+  return std::ranges::any_of(log_ends, [&](const LogEnd& log_end) {
+    try {
+      return log.open_stream(options, log_end.node_id).download_snapshot(append_snapshot).has_value();
+    } catch (const ClusterUnavailable&) {
+      return false;
+    }
+  });
+}
+
+bool skip_to_unconfirmed_snapshot(RemoteLog& log, const std::vector<LogEnd>& log_ends, const BackupOptions& options,
+                                  ArchiveWriter& writer) {
   const Index first_index = writer.get_last_id().index + 1;
-  const auto append_snapshot = [&](SnapshotReader& content) { skip_to_snapshot(writer, content.get_info(), content); };
-  for (const LogEnd& log_end : log_ends) {
-    if (log_end.is_damaged() || !log.read_stored_snapshot(log_end.node_id, first_index, append_snapshot)) continue;
-    log_message(LogLevel::kWarning,
-                "no node can read entry {}, so the backup continues from the state of node {} at index {}, whose last "
-                "results may not have been confirmed by a majority",
-                first_index, log_end.node_id, writer.get_last_id().index);
-    return true;
-  }
-  return false;
+  return std::ranges::any_of(log_ends, [&](const LogEnd& log_end) {
+    const auto append_snapshot = [&](SnapshotReader& content) {
+      const std::string cause = fmt::format(
+          "no node can read entry {}, and no majority has confirmed the results in the state of node {} at index {}",
+          first_index, log_end.node_id, content.get_info().last_id.index);
+      if (!options.allows_unconfirmed_state) {
+        throw_error(
+            "{}, so it may have diverged. Keep that node running. Run `flatlog recover` with a backup or archive that "
+            "has that entry in --from, or accept that state with --allow-unconfirmed-state, and reconcile it",
+            cause);
+      }
+      skip_to_snapshot(writer, content.get_info(), content);
+      log_message(LogLevel::kWarning, "{}, from which the backup continues", cause);
+    };
+    try {
+      return !log_end.is_damaged() && log.read_stored_snapshot(log_end.node_id, first_index, append_snapshot);
+    } catch (const StreamFailure& failure) {
+      log_message(LogLevel::kWarning, "{}", failure.what());
+      return false;
+    }
+  });
 }
 
 SalvageResult salvage_entries(RemoteLog& log, const std::vector<LogEnd>& log_ends,

@@ -1,4 +1,6 @@
 // Creates a new cluster's data directories from backups and archives.
+#include "backup/restore.h"
+
 #include <fmt/chrono.h>
 
 #include "backup/archive_replay.h"
@@ -47,26 +49,17 @@ void check_directories_are_empty(const NodeConfig& node) {
   }
 }
 
-// Also a restore that fails early must not leave what starts as an empty cluster. One that is in use cannot.
-void save_intent_if_unused(const fs::path& config_path, const Config& config) {
-  try {
-    for (const NodeConfig& node : config.nodes) {
-      check_directories_are_empty(node);
-      check_replica_is_new(config_path, config, node.id);
-    }
-  } catch (const std::exception&) {
-    return;
+// The first leader logs the parameters of cluster.toml, and some changes cannot be undone.
+void check_parameters_are_kept(const ReplicatedState& state, const fs::path& config_path) {
+  std::vector<std::string> assignments;
+  for (const auto& [key, value] : list_changed_parameters(state.get_settings(), state)) {
+    assignments.push_back(fmt::format("{} = {}", key, value));
   }
-  save_restore_intent(config_path);
-}
-
-ArchiveReader open_sources(const fs::path& config_path, const Config& config, const RestoreOptions& options) {
-  try {
-    return ArchiveReader(options.source_directories);
-  } catch (const Error&) {
-    save_intent_if_unused(config_path, config);
-    throw;
-  }
+  if (assignments.empty()) return;
+  throw_error(
+      "{} would change settings of the restored state, which has {}. Set these values in its [{}] table, or accept "
+      "the change with --allow-changed-settings (RestoreOptions::allows_changed_settings)",
+      config_path.string(), fmt::join(assignments, ", "), state.get_type().name);
 }
 
 // A prefix of an archive is a valid archive, so only the caller can know that no entry is missing.
@@ -85,28 +78,44 @@ void check_end_is_recorded(const ArchiveReader& reader, const RestoreOptions& op
 
 }  // namespace
 
+void save_intent_if_unused(const fs::path& config_path, const Config& config) {
+  try {
+    for (const NodeConfig& node : config.nodes) {
+      check_directories_are_empty(node);
+      check_replica_is_new(config_path, config, node.id);
+    }
+  } catch (const std::exception&) {
+    return;
+  }
+  save_restore_intent(config_path);
+}
+
 RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions& options,
                               const StateMachineType& type) {
   const Config config = load_config(config_path);
-  const ArchiveReader reader = open_sources(config_path, config, options);
+  const bool had_intent = fs::exists(get_restore_intent_path(config_path));
+  save_intent_if_unused(config_path, config);
+  const ArchiveReader reader(options.source_directories);
   if (reader.get_cluster_id() == config.cluster_id) {
+    if (!had_intent) remove_restore_intent(config_path);
     throw_error(
         "{} has the cluster id of the backup, so surviving replicas could join the restored cluster; create "
         "a new configuration with `flatlog init`",
         config_path.string());
   }
-  save_intent_if_unused(config_path, config);
   const std::vector<ReplicaId> ids = select_replicas(config, options);
   for (const ReplicaId id : ids) check_directories_are_empty(config.get_node(id));
   for (const ReplicaId id : ids) check_replica_is_new(config_path, config, id);
   save_restore_intent(config_path);
   check_end_is_recorded(reader, options);
+  reserve_segment_descriptors(config, ids.size());
 
   LocalState local(config, type);
   local.arena.request_huge_pages();
   ReplicatedState& state = local.state;
   replay_archive(reader, options.last_index, state);
-  RestoreResult result{.last_index = state.get_applied_id().index};
+  if (!options.allows_changed_settings) check_parameters_are_kept(state, config_path);
+  RestoreResult result{.last_index = state.get_applied_id().index, .last_timestamp_ns = state.get_timestamp_ns()};
   result.first_new_index = compute_restored_first_index(result.last_index + 1, config.cluster_id);
   state.skip_to_index(result.first_new_index);
   state.replace_membership(config.get_founding_membership());

@@ -1,9 +1,11 @@
 // flatlog backup, archive, read-archive and restore.
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include "archive/archive_reader.h"
 #include "backup/detached_entries.h"
 #include "backup/incomplete_backup.h"
+#include "backup/restore.h"
 #include "base/logging.h"
 #include "cli/audit_output.h"
 #include "cli/built_in_types.h"
@@ -11,6 +13,7 @@
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/standard_output.h"
+#include "config/config_file.h"
 #include "flatlog/backup.h"
 #include "os/linux_clock.h"
 #include "os/stop_signals.h"
@@ -61,13 +64,17 @@ void discard_backup(const std::filesystem::path& incomplete_path) {
 }
 
 void run_backup(const CreateBackupArguments& arguments) {
-  exit_on_stop_signal(StopOutcome::kIncomplete,
-                      [path = get_incomplete_backup_path(arguments.directory)] { discard_backup(path); });
+  // With lost replicas, even a part may be the only copy.
+  const bool keeps_part = !arguments.options.lost_replica_ids.empty();
+  exit_on_stop_signal(StopOutcome::kIncomplete, [keeps_part, path = get_incomplete_backup_path(arguments.directory)] {
+    if (!keeps_part) discard_backup(path);
+  });
   const BackupResult result = create_backup(arguments.config_path, arguments.directory, arguments.options);
   if (arguments.is_json) {
     print_json({{"snapshot_index", result.snapshot_index},
                 {"last_index", result.last_index},
                 {"commit_index", result.commit_index},
+                {"unconfirmed_snapshot_index", result.unconfirmed_snapshot_index},
                 {"nodes", result.node_ids}});
   } else {
     fmt::print("Backed up to index {} in {}.\n", result.last_index, arguments.directory.string());
@@ -146,11 +153,24 @@ void run_restore(const RestoreArguments& arguments) {
   const RestoreResult result = restore_cluster(arguments.config_path, arguments.options, type);
   const std::string checksum = fmt::format("{:016x}", result.state_checksum);
   if (arguments.is_json) {
-    print_json(
-        {{"last_index", result.last_index}, {"state_checksum", checksum}, {"first_new_index", result.first_new_index}});
+    print_json({{"last_index", result.last_index},
+                {"state_checksum", checksum},
+                {"first_new_index", result.first_new_index},
+                {"last_timestamp_ns", result.last_timestamp_ns}});
   } else {
     fmt::print("Restored to index {}, with state checksum {}. The new log starts at index {}.\n", result.last_index,
                checksum, result.first_new_index);
+    fmt::print("The last restored entry has the log time {:%F %T} UTC.\n",
+               fmt::gmtime(result.last_timestamp_ns / kSecond));
+  }
+}
+
+// A script may continue with `flatlog cluster` after a usage error of `restore`.
+void try_save_intent(const std::filesystem::path& config_path) {
+  try {
+    save_intent_if_unused(config_path, load_config(config_path));
+  } catch (const Error&) {
+    return;  // No command starts a cluster from this file.
   }
 }
 
@@ -167,6 +187,7 @@ void add_backup_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("backup", "Copy a running cluster's snapshot and log to a new directory");
   add_backup_options(*command, *arguments, "The directory to create");
   add_lost_replicas_option(*command, arguments->options.lost_replica_ids);
+  add_unconfirmed_state_flag(*command, arguments->options.allows_unconfirmed_state);
   command->callback([arguments] { run_backup(*arguments); });
 }
 
@@ -212,8 +233,14 @@ void add_restore_command(CLI::App& app) {
       ->check(make_decimal_validator(1, kMaxIndex - 1) | CLI::IsMember({kLatestIndex}))
       ->type_name("N|latest");
   add_replica_option(*command, options.replica_id, "Create only this replica's directory; needs --to N");
+  command->add_flag("--allow-changed-settings", options.allows_changed_settings,
+                    "Accept that --config changes settings of the restored state, such as id_retention_s");
   add_json_flag(*command, arguments->is_json);
   command->callback([arguments] { run_restore(*arguments); });
+  app.failure_message([command](const CLI::App* parent, const CLI::Error& error) {
+    for (const std::string& path : command->get_option("--config")->results()) try_save_intent(path);
+    return CLI::FailureMessage::simple(parent, error);
+  });
 }
 
 }  // namespace flatlog

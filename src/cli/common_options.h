@@ -74,4 +74,9 @@ inline void add_lost_replicas_option(CLI::App& command, std::vector<ReplicaId>& 
                           "Accept the loss of the commands that only these replicas hold");
 }
 
+inline void add_unconfirmed_state_flag(CLI::App& command, bool& allows_unconfirmed_state) {
+  command.add_flag("--allow-unconfirmed-state", allows_unconfirmed_state,
+                   "Where no node can read an entry, accept a later state that no majority has confirmed");
+}
+
 }  // namespace flatlog

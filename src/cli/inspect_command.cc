@@ -8,6 +8,7 @@
 #include "cli/standard_output.h"
 #include "disk/linux_disk.h"
 #include "node/replica.h"
+#include "os/descriptor_limit.h"
 #include "provision/directory_record_file.h"
 #include "storage/inspect.h"
 
@@ -78,6 +79,7 @@ void run_inspect(InspectArguments arguments) {
   std::unique_ptr<DirectoryRecordStore> record_store;
   std::optional<NodeContext> node;
   exit_on_stop_signal(StopOutcome::kIncomplete);
+  raise_descriptor_limit();  // Each segment takes one.
   if (!arguments.config_path.empty()) {
     const Config config = load_checked_config(arguments.config_path);
     arguments.data_directory = config.get_node(arguments.id).data_directory;

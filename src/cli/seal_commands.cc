@@ -10,9 +10,9 @@ namespace {
 
 void seal_survivors(AdminSession& session) {
   RemoteLog log(session.get_config());
-  const std::vector<ReplicaId> ids =
-      StoppedCluster(log, session.get_connection().get_network(), session.get_timeout_ns()).seal_survivors();
-  session.print_result({{"replicas", ids}},
+  StoppedCluster cluster(log, session.get_connection().get_network(), session.get_timeout_ns());
+  const std::vector<ReplicaId> ids = cluster.seal_survivors();
+  session.print_result({{"replicas", ids}, {"voter_sealed", cluster.has_voter()}},
                        fmt::format("Replicas {} are sealed, and only serve their logs.", fmt::join(ids, ", ")));
 }
 

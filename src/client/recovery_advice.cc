@@ -42,10 +42,34 @@ std::string describe_restored_states(const std::vector<const ReplicaStatus*>& st
       fmt::join(groups, ", and at "));
 }
 
+// Returns an empty string unless replicas were removed, and none of the latest voters that they know answers.
+std::string describe_lost_voters(const std::vector<const ReplicaStatus*>& statuses) {
+  const auto get_membership_rank = [](const ReplicaStatus* status) { return status->membership.get_rank(); };
+  const Membership& membership = std::ranges::max(statuses, {}, get_membership_rank)->membership;
+  const auto is_removed = [&](const ReplicaStatus* status) {
+    return status->wait_reason == WaitReason::kRemoved || membership.has_removed(status->id);
+  };
+  if (!std::ranges::all_of(statuses, is_removed)) return {};
+  std::vector<ReplicaId> ids;
+  for (const Member& member : membership.get_members()) {
+    if (member.is_voter != 0 && std::ranges::count(statuses, member.id, &ReplicaStatus::id) == 0) {
+      ids.push_back(member.id);
+    }
+  }
+  if (ids.empty()) return {};
+  return fmt::format(
+      "each replica that answers was removed from the cluster, and the voters {} do not answer; start or reconnect "
+      "them, or use a cluster.toml with the current members. Keep the files of each removed replica, since they may be "
+      "the only copy. If the voters' disks are gone, see \"Lost site\" in docs/operations/runbook.md",
+      fmt::join(ids, ", "));
+}
+
 // Returns a cause that no other remedy would end, or an empty string.
 std::string describe_overriding_cause(const std::vector<const ReplicaStatus*>& statuses) {
   const bool is_sealed = std::ranges::count(statuses, WaitReason::kSealed, &ReplicaStatus::wait_reason) > 0;
-  return is_sealed ? get_explanation(WaitReason::kSealed) : describe_restored_states(statuses);
+  if (is_sealed) return get_explanation(WaitReason::kSealed);
+  const std::string lost_voters = describe_lost_voters(statuses);
+  return lost_voters.empty() ? describe_restored_states(statuses) : lost_voters;
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <sched.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <csignal>
@@ -13,6 +12,7 @@
 #include "net/connector.h"
 #include "net/udp_sockets.h"
 #include "os/cpu_set.h"
+#include "os/descriptor_limit.h"
 #include "os/linux_clock.h"
 #include "tls/openssl_cleanup.h"
 #include "tls/packet_protection.h"
@@ -171,23 +171,14 @@ std::unique_ptr<Network> create_linux_network(const LinuxNetworkOptions& options
 }
 
 std::size_t reserve_descriptors(std::size_t descriptor_count) {
-  rlimit limit{};
-  CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
-  if (descriptor_count > limit.rlim_max) {
-    throw_error(
-        "{} file descriptors are needed, but the hard limit is {}; raise it (ulimit -Hn, or LimitNOFILE in systemd) "
-        "or lower max_connections",
-        descriptor_count, limit.rlim_max);
-  }
-  limit.rlim_cur = limit.rlim_max;
-  if (setrlimit(RLIMIT_NOFILE, &limit) != 0) throw_system_error("cannot raise RLIMIT_NOFILE to {}", limit.rlim_max);
+  const std::size_t limit = raise_descriptor_limit(descriptor_count, "max_connections");
   // The table grows to hold the highest descriptor, and never shrinks.
   const EventSemaphore source;
   const int highest_descriptor = static_cast<int>(std::max<std::size_t>(descriptor_count, 1) - 1);
   const FileDescriptor duplicate(fcntl(source.get_descriptor(), F_DUPFD_CLOEXEC, highest_descriptor));
   constexpr int kTopDescriptorCount = 64;  // The listener and the peer connections.
   set_top_descriptor(std::max(highest_descriptor - kTopDescriptorCount, 0));
-  return limit.rlim_max;
+  return limit;
 }
 
 }  // namespace flatlog

@@ -123,6 +123,16 @@ void check_observer_limits(const ClusterView& view, Warnings& warnings) {
   }
 }
 
+void check_seals(const ClusterView& view, Warnings& warnings) {
+  for (const NodeStatus& node : view.get_nodes()) {
+    if (!view.has_leader() || node.status.wait_reason != WaitReason::kSealed) continue;
+    warnings.push_back(fmt::format(
+        "replica {} is sealed although replica {} leads, so a recovered cluster may commit beside this one. "
+        "See \"The seal\" in docs/operations/runbook.md",
+        node.id, view.get_leader().id));
+  }
+}
+
 void check_observer_sources(const ClusterView& view, Warnings& warnings) {
   for (const DetailedNode& observer : view.list_detailed_nodes(NodeSet::kObservers)) {
     const StatusDetails& details = observer.details;
@@ -228,6 +238,7 @@ void check_disks(const ClusterView& view, Warnings& warnings) {
 ClusterHealth assess_health(const ClusterView& view, std::int64_t now_s) {
   ClusterHealth health{.archive = summarize_archive(view), .warnings = list_quorum_warnings(view)};
   Warnings& warnings = health.warnings;
+  check_seals(view, warnings);
   check_rollbacks(view, warnings);
   check_clocks(view, warnings);
   check_versions(view, warnings);

@@ -18,6 +18,11 @@ SealGeneration draw_seal_generation() {
   return std::uniform_int_distribution<SealGeneration>(0, INT64_MAX)(random) | 1U;
 }
 
+class SilentReplica : public Error {
+ public:
+  using Error::Error;
+};
+
 [[noreturn]] void throw_concurrent_change(ReplicaId id, SealGeneration generation) {
   if (!is_sealed(generation))
     throw_error("another command has just unsealed replica {}; retry when it has finished", id);
@@ -37,7 +42,6 @@ ClusterSeal::ClusterSeal(Config config, const NodeStatuses& nodes, Network& netw
     if (!has_answered(node) || node.status.role == Role::kObserver) continue;
     config.nodes.push_back({.id = node.id, .address = node.address});
     replica_ids_.push_back(node.id);
-    has_voter_ = has_voter_ || node.status.role != Role::kLearner;
   }
   client_.emplace(std::move(config), network, clock_);
 }
@@ -56,20 +60,33 @@ void ClusterSeal::seal_replicas() {
 // The new generation is one that no cancellation ends. All commands take the replicas in the same order.
 void ClusterSeal::confirm_seal() {
   CHECK_EQ(generations_.size(), replica_ids_.size());
-  const SealGeneration confirmed_generation = draw_seal_generation();
-  for (const auto& [id, generation] : generations_) replace_generation(id, {confirmed_generation, generation});
-  if (has_voter_) return;
-  log_message(LogLevel::kWarning,
-              "no voter is sealed, so the old cluster commits again if a majority of its voters returns; make sure "
-              "that they cannot start");
+  confirmed_generation_ = draw_seal_generation();
+  for (const auto& [id, generation] : generations_) {
+    try {
+      replace_generation(id, {confirmed_generation_, generation});
+    } catch (const SilentReplica& error) {
+      // The first replica decides between concurrent commands.
+      if (id == generations_.begin()->first) throw;
+      log_message(LogLevel::kWarning, "{}. It has saved a seal, and keeps it", error.what());
+    }
+  }
 }
 
 void ClusterSeal::cancel_seal() {
   if (own_generation_ == 0) return;
-  const SealRequest request{own_generation_ + 1, own_generation_};
+  // The confirmed generation may have replaced the seal of an earlier command, whose cluster may run.
+  const bool is_first_seal =
+      std::ranges::all_of(generations_, [this](const auto& pair) { return pair.second == own_generation_; });
+  if (!is_first_seal) {
+    log_message(LogLevel::kWarning, "the old cluster stays sealed, because an earlier command had sealed it");
+  }
   for (const ReplicaId id : replica_ids_) {
     try {
-      if (send_request(id, request).generation == request.generation) replace_generation(id, request);
+      for (const SealGeneration generation : {own_generation_, is_first_seal ? confirmed_generation_ : 0}) {
+        const SealRequest request{generation + 1, generation};
+        if (generation == 0 || send_request(id, request).generation != request.generation) continue;
+        replace_generation(id, request);
+      }
     } catch (const Error& error) {
       log_message(LogLevel::kWarning,
                   "replica {} may still be sealed: {}. Run `flatlog admin unseal` only if no other `recover` has "
@@ -82,14 +99,17 @@ void ClusterSeal::cancel_seal() {
 std::size_t ClusterSeal::unseal_replicas() {
   // A replica of version 0.3 is never sealed.
   const SealRequest query;
+  std::set<ReplicaId> sealed_ids;
   for (const NodeReply& reply :
        client_->send_to_nodes(replica_ids_, RequestType::kSetSeal, view_bytes(query), timeout_ns_)) {
     if (reply.header.reason == Reason::kMalformedFrame) std::erase(replica_ids_, reply.id);
+    if (reply.is_ok() && is_sealed(load_extended_struct<SealStatus>(reply.payload).generation)) {
+      sealed_ids.insert(reply.id);
+    }
   }
   if (replica_ids_.empty()) throw_error("no replica of version 0.4.0 or later answers; see `flatlog status`");
   // Replicas with different seals pass them to those that were unsealed first, so this repeats until none has one.
   const Nanoseconds deadline_ns = clock_.get_monotonic_ns() + timeout_ns_;
-  std::set<ReplicaId> sealed_ids;
   for (;; clock_.sleep_for(kPollIntervalNs)) {
     std::vector<ReplicaId> pending_ids;
     for (const ReplicaId id : replica_ids_) {
@@ -112,7 +132,7 @@ std::size_t ClusterSeal::unseal_replicas() {
 SealStatus ClusterSeal::send_request(ReplicaId id, const SealRequest& request) {
   const NodeReply reply = client_->send_to_node(id, RequestType::kSetSeal, view_bytes(request), timeout_ns_);
   if (reply.reachability != Reachability::kAnswered) {
-    throw_error("replica {} has stopped answering ({}); start it, and retry", id, reply.error);
+    throw SilentReplica(fmt::format("replica {} has stopped answering ({})", id, reply.error));
   }
   if (!reply.is_ok()) throw_error("replica {} refuses the seal request: {}", id, get_name(reply.header.reason));
   return load_extended_struct<SealStatus>(reply.payload);

@@ -17,9 +17,10 @@ class ClusterSeal {
 
   // Returns once no replica takes part in consensus, even after a restart. Throws Error, and may then have sealed some.
   void seal_replicas();
-  // Makes the seal final, so that no cancellation ends it. Throws Error if a replica's seal has changed meanwhile.
+  // Makes the seal final, so that no other command's cancellation ends it. Throws Error if a replica's seal has changed
+  // meanwhile, or if the first replica does not answer.
   void confirm_seal();
-  // Reverses seal_replicas, where it found no seal and no command has confirmed one. Logs a failure.
+  // Reverses seal_replicas, where it found no seal and no other command has confirmed one. Logs a failure.
   void cancel_seal();
   // Ends the seals of these replicas, and returns how many had one. Absent replicas with the same seals learn that from
   // them. Throws Error.
@@ -37,8 +38,8 @@ class ClusterSeal {
   Nanoseconds timeout_ns_;
   Clock& clock_;
   std::optional<AdminClient> client_;
-  bool has_voter_ = false;
   SealGeneration own_generation_ = 0;                // What seal_replicas gives to a replica without a seal.
+  SealGeneration confirmed_generation_ = 0;          // What confirm_seal gives to each replica.
   std::map<ReplicaId, SealGeneration> generations_;  // After seal_replicas.
 };
 

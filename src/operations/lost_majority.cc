@@ -49,7 +49,9 @@ std::set<ReplicaId> find_superseded_replicas(const NodeStatuses& nodes, RemoteLo
 void check_majority_is_lost(const NodeStatuses& nodes, RemoteLog& log) {
   const Membership& membership = find_latest_membership(nodes, find_superseded_replicas(nodes, log));
   const std::size_t voter_count = std::ranges::count_if(nodes, [&](const NodeStatus& node) {
-    return has_answered(node) && membership.has_voter(node.id) && node.status.recovery_state != RecoveryState::kDamaged;
+    // The seal stops a voter whose stalled disk recovers.
+    return has_answered(node) && membership.has_voter(node.id) &&
+           node.status.recovery_state != RecoveryState::kDamaged && !has_stalled_disk(node.status);
   });
   if (voter_count < membership.get_quorum_size() && find_serving_leader(nodes) == 0) return;
   throw_error(
@@ -59,7 +61,29 @@ void check_majority_is_lost(const NodeStatuses& nodes, RemoteLog& log) {
 
 }  // namespace
 
+bool has_current_voter(const NodeStatuses& nodes, const Config& config) {
+  const auto get_rank = [](const NodeStatus& node) { return node.status.membership.get_rank(); };
+  const Membership& membership = std::ranges::max_element(nodes, {}, get_rank)->status.membership;
+  const auto is_voter = [&](const NodeStatus& node) {
+    return has_answered(node) && membership.has_voter(node.id) && node.status.wait_reason != WaitReason::kRemoved;
+  };
+  const auto is_observer = [&](ReplicaId id) {
+    return std::ranges::any_of(config.nodes,
+                               [id](const NodeConfig& node) { return node.id == id && node.is_observer; });
+  };
+  // Each such replica may have replaced a voter after the end of these logs.
+  const auto may_have_joined = [&](const NodeStatus& node) {
+    return !has_answered(node) && !is_observer(node.id) && !membership.has_voter(node.id) &&
+           !membership.has_removed(node.id);
+  };
+  // A replacement passes through an even count, and the voter that it removes may never receive that entry.
+  const bool may_be_replacing = membership.count_voters() % 2 == 0 && !membership.is_fixed();
+  return std::ranges::count_if(nodes, is_voter) >
+         std::ranges::count_if(nodes, may_have_joined) + (may_be_replacing ? 1 : 0);
+}
+
 NodeStatuses check_cluster_has_stopped(AdminClient& client, RemoteLog& log) {
+  log.enable_backup_slots();
   NodeStatuses nodes = client.get_statuses(kSurvivorStatusTimeoutNs);
   check_majority_is_lost(nodes, log);
   std::vector<NodeConfig> answering_nodes;
@@ -68,8 +92,10 @@ NodeStatuses check_cluster_has_stopped(AdminClient& client, RemoteLog& log) {
   }
   if (const std::vector<ReplicaId> ids = check_no_node_is_hidden(log, answering_nodes); !ids.empty()) {
     throw_error(
-        "nodes {} run version 0.3, which can neither report the nodes that it reaches nor be sealed; restart them with "
-        "this version. If one has a stalled disk, see \"Lost site\" in docs/operations/runbook.md first",
+        "nodes {} run version 0.3, or version 0.4 beside 24 or more nodes, and cannot report all nodes that they "
+        "reach; "
+        "restart them with this version. If one has a stalled disk, see \"Lost site\" in docs/operations/runbook.md "
+        "first",
         fmt::join(ids, ","));
   }
   return nodes;

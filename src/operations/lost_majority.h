@@ -8,6 +8,11 @@ namespace flatlog {
 
 inline constexpr Nanoseconds kSurvivorStatusTimeoutNs = 2 * kSecond;
 
+// Returns whether a replica that has answered is a voter of the latest membership, also if each silent replica of
+// `config` that these logs lack has replaced one, and a replacement was unfinished. Replicas adopt only the seal of a
+// voter.
+bool has_current_voter(const NodeStatuses& nodes, const Config& config);
+
 // A copy of a cluster that can still commit would diverge from it. Throws Error if a majority answers `client`, or if
 // one may be unreachable only from this host. Returns the statuses.
 NodeStatuses check_cluster_has_stopped(AdminClient& client, RemoteLog& log);

@@ -3,6 +3,7 @@
 #include "archive/archive_reader.h"
 #include "backup/backup.h"
 #include "backup/detached_entries.h"
+#include "base/logging.h"
 #include "operations/lost_majority.h"
 
 namespace flatlog {
@@ -35,14 +36,23 @@ StoppedCluster::StoppedCluster(RemoteLog& log, Network& admin_network, Nanosecon
     : log_(log),
       client_(log.get_config(), admin_network, log.get_clock()),
       nodes_(check_cluster_has_stopped(client_, log)),
-      seal_(log.get_config(), nodes_, admin_network, log.get_clock(), timeout_ns) {}
+      seal_(log.get_config(), nodes_, admin_network, log.get_clock(), timeout_ns),
+      has_voter_(has_current_voter(nodes_, log.get_config())) {}
+
+void StoppedCluster::confirm_seal() {
+  seal_.confirm_seal();
+  if (has_voter_) return;
+  log_message(LogLevel::kWarning,
+              "no voter is sealed that is known to be one in the latest membership, so the old cluster commits again "
+              "if a majority of its voters returns; make sure that they cannot start");
+}
 
 std::vector<ReplicaId> StoppedCluster::seal_survivors() {
   if (seal_.get_replica_ids().empty()) throw_error("no replica answers, so none can be sealed; see `flatlog status`");
   try {
     seal_.seal_replicas();
     check_cluster_has_stopped(client_, log_);
-    seal_.confirm_seal();
+    confirm_seal();
   } catch (const std::exception&) {
     seal_.cancel_seal();
     throw;
@@ -53,21 +63,26 @@ std::vector<ReplicaId> StoppedCluster::seal_survivors() {
 RecoveryResult StoppedCluster::recover_log(const std::vector<ReplicaId>& survivor_ids, const BackupOptions& options,
                                            ReplacementCluster& replacement) {
   check_survivors(survivor_ids, options);
+  std::filesystem::path backup_directory;
   try {
-    const std::filesystem::path backup_directory = replacement.create_files();
+    backup_directory = replacement.create_files();
     seal_.seal_replicas();
-    RecoveryResult result{create_backup(log_, backup_directory, options)};
+    RecoveryResult result{.backup = create_backup(log_, backup_directory, options), .is_voter_sealed = has_voter_};
     for (const ReplicaId id : survivor_ids) {
       if (std::ranges::count(result.backup.node_ids, id) == 0) throw_unreachable_survivor(id);
     }
     check_cluster_has_stopped(client_, log_);  // Replicas may have returned during the backup.
     if (result.backup.last_index != 0) restore_backup(backup_directory, options, replacement, result);
-    seal_.confirm_seal();
+    confirm_seal();
     return result;
-  } catch (const std::exception&) {
+  } catch (const std::exception& error) {
     replacement.discard_files();
     seal_.cancel_seal();
-    throw;
+    if (!std::filesystem::exists(backup_directory)) throw;
+    throw_error(
+        "{0}\nThe backup {1} is kept, because it may be the only copy of acknowledged commands. Retry with a new "
+        "--directory and `--from {1}`, or pass it to `flatlog restore` if no survivor runs",
+        error.what(), backup_directory.string());
   }
 }
 

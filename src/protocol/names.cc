@@ -75,7 +75,7 @@ const char* get_explanation(WaitReason reason) noexcept {
              "are damaged, check that their volumes are mounted";
     case WaitReason::kMovedReplica:
       return "too few reachable voters are known to be on their last host; start any other voter. Or, if none has an "
-             "old disk or runs twice, delete their markers and data on all previous hosts, and run `flatlog admin "
+             "old disk or runs twice, move their markers and data aside on all previous hosts, and run `flatlog admin "
              "allow-bare-majority --previous-hosts-erased`";
     case WaitReason::kReturnedReplica:
       return "a voter seems to be on a host or directory that it had left, with an old disk; stop it there, and run "
@@ -86,8 +86,9 @@ const char* get_explanation(WaitReason reason) noexcept {
              "reconnect the voters that it lists. See \"Later log\" in docs/operations/runbook.md";
     case WaitReason::kRemoved:
       return "a replica was removed from the cluster, or a higher id was added before it, and a log that still lists "
-             "it is outdated; use a cluster.toml with the current members, and stop and erase each removed replica. "
-             "See \"Removed replica\" in docs/operations/runbook.md";
+             "it is outdated; use a cluster.toml with the current members, and start those. Keep the files of each "
+             "removed replica until a leader serves, since they may be the only copy. See \"Removed replica\" in "
+             "docs/operations/runbook.md";
     case WaitReason::kSealed:
       return "`flatlog recover` or `admin seal` has sealed this cluster, so that a new one can replace it; use the new "
              "cluster's cluster.toml. Only if no new cluster has accepted a command or will, run `flatlog admin "

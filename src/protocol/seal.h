@@ -14,6 +14,9 @@ using SealGeneration = std::uint64_t;
 
 constexpr bool is_sealed(SealGeneration generation) { return generation % 2 == 1; }
 
+// What a replica without a seal sends in a request, which cannot carry 0. It ends no seal.
+inline constexpr SealGeneration kQueryGeneration = UINT64_MAX - 1;
+
 // Returns whether a replica with the generation `local` adopts `remote` from a voter.
 constexpr bool supersedes_generation(SealGeneration remote, SealGeneration local) {
   return is_sealed(local) ? remote == local + 1 : is_sealed(remote) && local != remote + 1;
@@ -34,7 +37,8 @@ struct SealStatus {
 // The replicas that have recently sent a peer frame to a node. Unused elements are 0.
 using PeerContacts = std::array<ReplicaId, 16>;
 
-// The payload of StreamFrameType::kProbeResult.
+// The payload of StreamFrameType::kProbeResult. From version 0.5 on, a 32-bit count of all reached nodes follows it,
+// and then the ids of as many as fit into the frame.
 struct ProbeResult {
   PeerContacts contact_ids{};
   // The nodes that completed a handshake. Unused elements have the id 0, and nodes that do not fit are omitted.

@@ -49,6 +49,9 @@ enum class StreamFrameType : std::uint16_t {
   kProbeResult = 25,  // ProbeResult.
 };
 
+// In frame.reserved of a request of `backup` or `recover`. Versions before 0.5 ignore it.
+inline constexpr std::uint16_t kBackupRequestFlag = 1;
+
 struct StreamRequest {
   FrameHeader frame;
   Index first_index = 0;

@@ -1,10 +1,12 @@
 #include "provision/consensus_records.h"
 
+#include <thread>
 #include <utility>
 
 #include "base/logging.h"
 #include "os/small_file.h"
 #include "storage/disk_format.h"
+#include "storage/identity/metadata_file.h"
 
 namespace flatlog {
 namespace {
@@ -58,7 +60,9 @@ ConsensusRecords::ConsensusRecords(const ExternalFiles& files, const Config& con
       membership_file_{files.membership_record,
                        "cannot record the membership, and no voter is added or removed until a majority has"},
       seal_file_{files.seal_record, "cannot save the seal of this replica"},
-      is_removal_saved_(read_file_prefix(files.removal_record, {})) {
+      is_removal_saved_(read_file_prefix(files.removal_record, {})),
+      seal_copy_file_{config.get_node(id).data_directory / fmt::format("metadata.seal-{}", config.cluster_id),
+                      "cannot copy the seal of this replica to its data directory"} {
   tasks.latches.is_removed = is_removal_saved_;
   if (is_removal_saved_) {
     log_message(LogLevel::kWarning, "this replica was removed from the cluster, as {} records",
@@ -71,8 +75,16 @@ ConsensusRecords::ConsensusRecords(const ExternalFiles& files, const Config& con
       ", so it is unknown whether replica {} is sealed. If no cluster was recovered from this one, delete the file; "
       "otherwise keep the replica stopped",
       id);
-  tasks.seal.generation = tasks.seal.saved_generation =
-      load_file(files.seal_record, StoredSeal(), seal_remedy).generation;
+  const SealGeneration generation = load_file(files.seal_record, StoredSeal(), seal_remedy).generation;
+  try {
+    copied_generation_ = load_file(seal_copy_file_.path, StoredSeal(), seal_remedy).generation;
+  } catch (const Error&) {
+    if (generation == 0) throw;
+  }
+  tasks.seal.saved_generation = generation;
+  const bool uses_copy =
+      copied_generation_ && (generation == 0 || supersedes_generation(*copied_generation_, generation));
+  tasks.seal.generation = uses_copy ? *copied_generation_ : generation;
 }
 
 void ConsensusRecords::check_last_index(Index last_index) const {
@@ -84,7 +96,30 @@ void ConsensusRecords::check_last_index(Index last_index) const {
               last_index, membership_file_.path.native(), recorded_index);
 }
 
+void ConsensusRecords::copy_seal(Nanoseconds now_ns) {
+  if (seal_copy_write_.valid()) {
+    if (seal_copy_write_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
+    seal_copy_file_ = seal_copy_write_.get();
+    if (seal_copy_file_.retry_time_ns != 0) copied_generation_.reset();
+  }
+  const SealGeneration generation = tasks_.seal.generation;
+  if (generation == copied_generation_ || now_ns < seal_copy_file_.retry_time_ns) return;
+  copied_generation_ = generation;
+  std::packaged_task write([file = seal_copy_file_, generation, now_ns]() mutable {
+    // A directory without metadata may be the mount point of a missing volume.
+    if (std::error_code error; std::filesystem::exists(file.path.parent_path() / kMetadataFileName, error)) {
+      std::ignore = file.try_save_content(encode_file(StoredSeal{.generation = generation}), now_ns);
+    } else {
+      file.retry_time_ns = now_ns + kSecond;
+    }
+    return file;
+  });
+  seal_copy_write_ = write.get_future();
+  std::thread(std::move(write)).detach();
+}
+
 void ConsensusRecords::save_changes(const MembershipRecord& membership, Nanoseconds now_ns) {
+  copy_seal(now_ns);
   const SealGeneration generation = tasks_.seal.generation;
   if (generation != tasks_.seal.saved_generation &&
       seal_file_.try_save_content(encode_file(StoredSeal{.generation = generation}), now_ns)) {

@@ -1,8 +1,9 @@
 // What consensus must remember even after a rollback of the replica's volume: its removal, the latest committed
-// membership, and its seal.
+// membership, and its seal. The data directory has a copy of the seal, which outlives the state directory.
 #pragma once
 
 #include <filesystem>
+#include <future>
 
 #include "node/replica_view.h"
 #include "provision/external_files.h"
@@ -30,11 +31,17 @@ class ConsensusRecords {
     Nanoseconds retry_time_ns = 0;  // 0 unless the last attempt has failed.
   };
 
+  // Does not wait for the data directory, whose disk may be stalled.
+  void copy_seal(Nanoseconds now_ns);
+
   TaskState& tasks_;
   RecordFile removal_file_;
   RecordFile membership_file_;
   RecordFile seal_file_;
   bool is_removal_saved_;
+  RecordFile seal_copy_file_;
+  std::optional<SealGeneration> copied_generation_;  // Of seal_copy_file_ after seal_copy_write_. Unset if unknown.
+  std::future<RecordFile> seal_copy_write_;
 };
 
 }  // namespace flatlog

@@ -4,6 +4,7 @@
 
 #include "disk/linux_disk.h"
 #include "node/replica.h"
+#include "os/descriptor_limit.h"
 #include "provision/external_files.h"
 #include "provision/format_marker_file.h"
 #include "storage/identity/marker.h"
@@ -41,7 +42,13 @@ void check_replica_is_new(const std::filesystem::path& config_path, const Config
   }
 }
 
+void reserve_segment_descriptors(const Config& config, std::size_t replica_count) {
+  constexpr std::size_t kSpareDescriptorCount = 32;  // For each replica's other files.
+  raise_descriptor_limit(replica_count * (config.segment_count + kSpareDescriptorCount), "segment_count");
+}
+
 void format_replica(const Config& config, ReplicaId id, const std::optional<InitialSnapshot>& snapshot) {
+  reserve_segment_descriptors(config, 1);
   const NodeConfig& node = config.get_node(id);
   const LinuxDiskOptions options{.backend = config.disk_backend,
                                  .allow_volatile_storage = config.allow_volatile_storage};

@@ -56,7 +56,8 @@ StreamConnectionOptions EntryStream::get_connection_options(StreamFrameType type
           .last_index = std::max(get_last_index(), get_next_index()),
           .max_payload_bytes = options_.max_batch_bytes,
           .idle_timeout_ns = timing_.idle_timeout_ns,
-          .offers = options_.offers};
+          .offers = options_.offers,
+          .is_backup = options_.is_backup};
 }
 
 std::optional<SnapshotInfo> EntryStream::download_snapshot(const SnapshotHandler& handle_snapshot) {

@@ -36,6 +36,7 @@ struct EntryStreamOptions {
   // If set, downloads include the CodeHistory, and take a snapshot for which this is true only if no other is offered.
   std::function<bool(const CodeHistory&)> avoids_snapshot;
   std::stop_token stop_token;  // After a stop request, download_snapshot throws Error.
+  bool is_backup = false;      // See StreamConnectionOptions.
 };
 
 // Throws Error if `index` is 0.

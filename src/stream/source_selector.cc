@@ -152,8 +152,22 @@ std::optional<Index> SourceSelector::conclude_pass(Index next_index) {
   if (decision.action == kContinueAfterRestore) return decision.first_available_index;
   store_gap(next_index);
   std::erase_if(failures, [&](const auto& pair) { return std::ranges::count(decision.awaited_ids, pair.first) == 0; });
-  throw IndexNotRetained(next_index, *decision.first_available_index, decision.awaited_ids,
-                         describe_disconnects(failures));
+  throw IndexNotRetained(next_index, select_resume_index(next_index, *decision.first_available_index, now_ns),
+                         decision.awaited_ids, describe_disconnects(failures));
+}
+
+// If a ring retains more than the log, its first index advances during each pass, and a reader would never reach it.
+// One miss can be the recycling of a segment, so only further ones add a margin.
+Index SourceSelector::select_resume_index(Index next_index, Index first_available_index, Nanoseconds now_ns) {
+  const bool is_miss = policy_.is_subscriber() && next_index == last_resume_.index &&
+                       first_available_index > next_index && now_ns - last_resume_.time_ns < timing_.probe_interval_ns;
+  const std::size_t miss_count = is_miss ? last_resume_.miss_count + 1 : 0;
+  Index index = first_available_index;
+  if (miss_count > 1 && gap_commit_index_ > index) {
+    index += std::min(miss_count * (index - next_index), gap_commit_index_ - index);
+  }
+  last_resume_ = {index, now_ns, miss_count};
+  return index;
 }
 
 std::unique_ptr<StreamConnection> SourceSelector::start_attempt(StreamConnectionOptions options) {
@@ -187,6 +201,7 @@ bool SourceSelector::record_failure(const StreamFailure& failure, std::unique_pt
   CHECK(failure.get_disconnect().node_id == source.id);
   if (failure.get_reason() == DisconnectReason::kNotRetained &&
       timing_.is_current(connection->get_last_header().staleness_ns)) {
+    gap_commit_index_ = connection->get_last_header().commit_index;
     outage_.membership = connection->get_notice().value_or(LeaderNotice()).membership;
     if (cursor.has_conflict(connection->get_term_starts())) record_conflict();
   }

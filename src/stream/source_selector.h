@@ -80,6 +80,8 @@ class SourceSelector {
 
  private:
   void store_gap(Index missing_index) const;
+  // Returns the index at which a reader that skips a gap from `next_index` can continue.
+  Index select_resume_index(Index next_index, Index first_available_index, Nanoseconds now_ns);
   void remove_former_members(const Membership& membership, ReplicaId reporter_id, ReplicaId source_id);
   // Returns false if the source is only deferred, or is asked only for its commit index.
   bool update_pass(const StreamFailure& failure, const StreamSource& source, bool was_healthy);
@@ -105,6 +107,12 @@ class SourceSelector {
   Nanoseconds retry_time_ns_ = 0;
   GapAnswer gap_answer_;
   GapMemory* gap_memory_ = nullptr;
+  struct {
+    Index index = 0;
+    Nanoseconds time_ns = 0;
+    std::size_t miss_count = 0;  // Of the consecutive earlier ones that were recycled before the reader asked for them.
+  } last_resume_;                // What select_resume_index returned.
+  Index gap_commit_index_ = 0;   // Of the last current node that answered not_retained.
 
   // ---- Since a source last served the stream or it was moved ----
   Outage outage_;

@@ -93,6 +93,7 @@ StreamConnection::StreamConnection(Network& network, Clock& clock, const StreamS
       dialer_(network.create_dialer()),
       buffer_(kBufferedFrameCount * (sizeof(StreamHeader) + options.max_payload_bytes)),
       input_(Bytes(buffer_).first(0)) {
+  if (options.is_backup) request_.frame.reserved = kBackupRequestFlag;
   if (options.offers != nullptr) dialer_ = options.offers->wrap_dialer(std::move(dialer_), clock);
   dialer_->start_dial(source.address, Channel::kStream, source.id);
 }

@@ -54,6 +54,7 @@ struct StreamConnectionOptions {
   std::stop_token stop_token;              // After a stop request, wait_for_frame throws Error.
   bool salvages_snapshot = false;
   bool includes_code_history = false;  // For kDownloadSnapshot.
+  bool is_backup = false;              // A node without a leader has slots for these beyond max_subscribers.
 };
 
 class StreamConnection {

@@ -378,7 +378,7 @@ TEST_F(SalvageTest, ArchiveWithoutItsNewestFileFailsACompletedRecovery) {
   EXPECT_GE(result.parse_json().at("last_index"), index + 3);
 }
 
-TEST_F(SalvageTest, TruncatedOlderSnapshotFailsACompletedRecovery) {
+TEST_F(SalvageTest, TruncatedOlderSnapshotIsHarmlessBelowTheRecoveredEntries) {
   const Index index = cluster.run_request({"admin", "snapshot"}).at("index");
   ASSERT_THAT(cluster.run_command({"backup", "--directory", backup}), Succeeds());
   fs::resize_file(fmt::format("{}/{:020}.snapshot", backup, index), sizeof(ArchiveHeader));
@@ -389,7 +389,8 @@ TEST_F(SalvageTest, TruncatedOlderSnapshotFailsACompletedRecovery) {
   const CommandResult result =
       cluster.run_command({"recover", "--survivors", "1", "--lost-replicas", "1", "--from", backup, "--hosts",
                            "127.0.0.1", "--directory", directory.get_path() / "new"});
-  ASSERT_THAT(result, FailsWith("may lack later commands"));
+  ASSERT_THAT(result, Succeeds());
+  EXPECT_THAT(result.error, testing::HasSubstr(".snapshot is corrupt"));
   EXPECT_GE(result.parse_json().at("last_index"), index + 3);
 }
 
@@ -408,6 +409,15 @@ TEST_F(SalvageTest, CommandsAfterAHoleAreKeptAndFailTheRecovery) {
   EXPECT_EQ(parse_json_lines(result.output).size(), deposit_count);
   const TestCluster restored({.replica_count = 1});
   EXPECT_THAT(restored.run_command({"restore", "--from", output_directory / "backup"}), Succeeds());
+}
+
+TEST_F(SalvageTest, CorruptIndexOfARecoveredEntryIsNoHole) {
+  submit_marker();
+  ASSERT_THAT(cluster.run_command({"backup", "--directory", backup}), Succeeds());
+  run_load_and_kill();
+  const auto [path, offset] = find_command(cluster, 1, marker);
+  flip_bit(path, offset - sizeof(EntryHeader) + offsetof(EntryHeader, index) + 2);
+  expect_all_deposits({"--from", backup});
 }
 
 TEST_F(SalvageTest, BackupSuppliesACorruptEntry) {

@@ -226,7 +226,8 @@ TEST(RemovedReplicaTest, RemovalSurvivesARollbackOfTheVolume) {
   std::filesystem::rename(old_volume, cluster.get_node(3).data_directory);
   nodes.start_node(3);
   wait_for_removal(cluster, 3);
-  EXPECT_THAT(cluster.get_status().value("explanation", ""), testing::HasSubstr("erase each removed replica"));
+  EXPECT_THAT(cluster.get_status().value("explanation", ""),
+              testing::HasSubstr("Keep the files of each removed replica"));
 }
 
 TEST(RemovedReplicaTest, ReportOfAnObserverOrSubscriberIsRefused) {

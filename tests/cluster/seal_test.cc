@@ -1,8 +1,11 @@
 // After `recover`, the old cluster acknowledges no command until an operator unseals it.
+#include <fstream>
+
 #include "client/endpoint.h"
 #include "cluster/survivors.h"
 #include "net/linux_network.h"
 #include "operations/cluster_seal.h"
+#include "operations/lost_majority.h"
 #include "os/linux_clock.h"
 #include "provision/external_files.h"
 #include "stream/stream_connection.h"
@@ -63,6 +66,33 @@ TEST_F(SealTest, RestartedSurvivorCompletesNoMajorityUntilItIsUnsealed) {
   get_cluster().deposit_amount(1, 10);
   restart_only(get_cluster(), {1, 3});
   EXPECT_EQ(get_cluster().read_balance(1), 110);
+}
+
+TEST_F(SealTest, SealSurvivesTheLossOfEitherDirectory) {
+  ASSERT_THAT(run_recover(), Succeeds());
+  const fs::path copy_path =
+      get_cluster().get_node(3).data_directory / fmt::format("metadata.seal-{}", get_nodes().get_config().cluster_id);
+  for (const fs::path& path : {get_record_path(), copy_path, get_record_path()}) {
+    wait_until("both copies", [&] { return read_file(copy_path) == read_file(get_record_path()); });
+    get_nodes().kill_node(3);
+    ASSERT_TRUE(fs::remove(path));
+    restart_only(get_cluster(), {3});
+    wait_for_seal(get_cluster(), 3);
+  }
+}
+
+TEST_F(SealTest, ReplicasLearnTheSealOfAVoterThatLacksTheirAddresses) {
+  ASSERT_THAT(run_recover(), Succeeds());
+  // They return at other ports, which only their own file names.
+  std::string text = read_file(get_cluster().get_config_path());
+  for (const ReplicaId id : {1, 2}) {
+    const std::uint16_t port = get_cluster().get_node(id).address.port;
+    const std::string line = fmt::format("\nport = {}\n", port);
+    text.replace(text.find(line), line.size(), fmt::format("\nport = {}\n", port + 10));
+  }
+  std::ofstream(get_cluster().get_config_path()) << text;
+  for (const ReplicaId id : {1, 2}) get_nodes().start_node(id);
+  for (const ReplicaId id : {1, 2}) wait_for_seal(get_cluster(), id);
 }
 
 TEST_F(SealTest, SurvivorSealsAMajorityThatReturns) {
@@ -171,6 +201,23 @@ TEST(SealWarningTest, RecoverFromAnObserverWarnsThatNoVoterIsSealed) {
                            cluster.get_directory() / "new", "--replicas", "1", "--base-port", "0"});
   ASSERT_THAT(result, Succeeds());
   EXPECT_THAT(result.error, testing::HasSubstr("no voter is sealed"));
+}
+
+TEST(SealWarningTest, OnlyAVoterOfTheLatestMembershipCounts) {
+  NodeStatuses nodes(3);
+  for (const ReplicaId id : {1, 2, 3}) {
+    nodes[id - 1] = {.id = id, .reachability = Reachability::kUnreachable};
+  }
+  nodes[0].reachability = Reachability::kAnswered;
+  Membership& membership = nodes[0].status.membership;
+  for (const ReplicaId id : {1, 2}) membership.add_member({.id = id, .is_voter = 1});
+  EXPECT_FALSE(has_current_voter(nodes, {})) << "replica 3 may have replaced replica 1";
+  membership.add_member({.id = 3, .is_voter = 1});
+  EXPECT_TRUE(has_current_voter(nodes, {}));
+  membership.add_member({.id = 4, .is_voter = 1});
+  EXPECT_FALSE(has_current_voter(nodes, {})) << "the removal of replica 1 may have followed";
+  membership.remove_member(1);
+  EXPECT_FALSE(has_current_voter(nodes, {}));
 }
 
 TEST(SealAuthorityTest, OnlyAVoterSealsAReplica) {

@@ -7,6 +7,11 @@
 
 namespace flatlog {
 
+inline bool is_configured_observer(const Config& config, ReplicaId id) {
+  const auto node = std::ranges::find(config.nodes, id, &NodeConfig::id);
+  return node != config.nodes.end() && node->is_observer;
+}
+
 // Returns the other nodes of cluster.toml and of the log, and the last source of the fetcher. A node occurs once for
 // each address at which it may run.
 inline std::vector<Member> list_known_nodes(const ReplicaView& replica) {

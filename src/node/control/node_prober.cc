@@ -4,7 +4,7 @@
 
 namespace flatlog {
 
-static_assert(sizeof(ProbeResult) <= kMaxEntryBytes);
+static_assert(sizeof(ProbeResult) + sizeof(std::uint32_t) <= kMaxEntryBytes);
 
 void NodeProber::poll_dials(const StreamRound& round) {
   if (dials_.empty() && started_probe_number_ < requested_probe_number_ && round.now_ns >= start_time_ns_) {
@@ -29,6 +29,30 @@ void NodeProber::start_probe(const StreamRound& round) {
   }
 }
 
+std::vector<std::byte> NodeProber::encode_result(const StreamRound& round, std::size_t max_payload_bytes) {
+  ProbeResult result{.contact_ids = replica_.published.contacts.load()};
+  for (const ReplicaId id : seal_monitor_.list_contact_ids(round.now_ns)) {
+    auto* const unused_id = std::ranges::find(result.contact_ids, 0);
+    if (unused_id != result.contact_ids.end() && std::ranges::count(result.contact_ids, id) == 0) *unused_id = id;
+  }
+  // A command of version 0.4 reads only the array.
+  std::ranges::stable_partition(reached_nodes_,
+                                [&](const Member& node) { return !is_configured_observer(replica_.config, node.id); });
+  std::copy_n(reached_nodes_.begin(), std::min(reached_nodes_.size(), result.reached_nodes.size()),
+              result.reached_nodes.begin());
+  std::vector<std::uint32_t> words{static_cast<std::uint32_t>(reached_nodes_.size())};
+  std::ranges::transform(reached_nodes_, std::back_inserter(words), &Member::id);
+  words.resize(std::min(words.size(), (max_payload_bytes - sizeof(result)) / sizeof(ReplicaId)));
+  const Bytes list = std::as_bytes(std::span(words));
+  const StreamHeader header =
+      round.make_header(StreamFrameType::kProbeResult, sizeof(result) + list.size(), /*has_checksum=*/true);
+  std::vector<std::byte> frame;
+  for (const Bytes part : {view_bytes(header), view_bytes(result), list}) {
+    std::ranges::copy(part, std::back_inserter(frame));
+  }
+  return frame;
+}
+
 bool NodeProber::try_answer_request(const StreamRound& round, Consumer& consumer) {
   if (static_cast<StreamFrameType>(consumer.get_request().frame.type) != StreamFrameType::kProbeNodes) return false;
   std::uint64_t& probe_number = consumer.get_cursor().probe_number;
@@ -37,14 +61,7 @@ bool NodeProber::try_answer_request(const StreamRound& round, Consumer& consumer
     consumer.send_heartbeat_if_due(round);
     return true;
   }
-  struct {
-    StreamHeader header;
-    ProbeResult result;
-  } frame{round.make_header(StreamFrameType::kProbeResult, sizeof(ProbeResult), /*has_checksum=*/true),
-          {.contact_ids = replica_.published.contacts.load()}};
-  std::copy_n(reached_nodes_.begin(), std::min(reached_nodes_.size(), frame.result.reached_nodes.size()),
-              frame.result.reached_nodes.begin());
-  consumer.send_frame(round, view_bytes(frame));
+  consumer.send_frame(round, encode_result(round, consumer.get_request().max_payload_bytes));
   consumer.finish_stream();
   return true;
 }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "node/control/seal_monitor.h"
 #include "node/stream_server/consumer.h"
 #include "protocol/seal.h"
 
@@ -12,7 +13,9 @@ namespace flatlog {
 // stalled write nor a backlog can hide a running node.
 class NodeProber {
  public:
-  explicit NodeProber(const ReplicaView& replica) : replica_(replica) {}
+  // `seal_monitor` outlives this object.
+  NodeProber(const ReplicaView& replica, const SealMonitor& seal_monitor)
+      : replica_(replica), seal_monitor_(seal_monitor) {}
 
   // Starts the probe that a consumer waits for, and collects its results. Does not block.
   void poll_dials(const StreamRound& round);
@@ -26,8 +29,10 @@ class NodeProber {
   };
 
   void start_probe(const StreamRound& round);
+  std::vector<std::byte> encode_result(const StreamRound& round, std::size_t max_payload_bytes);
 
   ReplicaView replica_;
+  const SealMonitor& seal_monitor_;
   std::vector<Dial> dials_;  // Those that are pending.
   std::vector<Member> reached_nodes_;
   std::uint64_t requested_probe_number_ = 0;

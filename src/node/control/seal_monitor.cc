@@ -8,6 +8,8 @@ namespace {
 
 // Of the recovery timeout. A new dial reaches a host that has just booted sooner than an earlier one's retransmissions.
 constexpr int kRequestTimeoutDivisor = 2;
+// Election timeouts for which a query counts as a contact. Its sender repeats it after one.
+constexpr int kContactTimeoutCount = 2;
 
 struct SealFrame {
   StreamHeader header;
@@ -18,37 +20,66 @@ bool may_be_voter(const ConnectionInfo& info) {
   return !info.has_observer_certificate && !info.has_learner_certificate;
 }
 
-bool is_observer(const Config& config, ReplicaId id) {
-  const auto node = std::ranges::find(config.nodes, id, &NodeConfig::id);
-  return node != config.nodes.end() && node->is_observer;
-}
-
 }  // namespace
 
 void SealMonitor::poll_requests(const StreamRound& round) {
   const SealGeneration generation = replica_.tasks.seal.generation;
   if (std::exchange(generation_, generation) != generation) {
     exchanges_.clear();
-    if (!is_sealed(generation)) return;
-    for (const Member& node : list_known_nodes(replica_)) {
-      if (!is_observer(replica_.config, node.id)) exchanges_.push_back({node});
-    }
+    check_time_ns_ = 0;
   }
   for (Exchange& exchange : exchanges_) {
-    if (!exchange.connection && round.now_ns >= exchange.request_time_ns && !round.is_partitioned) {
-      exchange.connection = std::make_unique<StreamConnection>(
-          replica_.network, replica_.clock,
-          StreamSource{.id = exchange.node.id, .address = exchange.node.address, .avoids_leader = false},
-          StreamConnectionOptions{.type = StreamFrameType::kExchangeSeal,
-                                  .first_index = generation,
-                                  .idle_timeout_ns = replica_.config.recovery_timeout_ns / kRequestTimeoutDivisor});
-    }
     if (exchange.connection) read_response(round, exchange);
+  }
+  if (round.now_ns < check_time_ns_ || round.is_partitioned) return;
+  check_time_ns_ = round.now_ns + StreamTiming(replica_.config).heartbeat_interval_ns;
+  for (const Member& node : list_recipients(round)) {
+    auto exchange = std::ranges::find(exchanges_, node, &Exchange::node);
+    if (exchange == exchanges_.end()) exchange = exchanges_.insert(exchange, {node});
+    if (exchange->connection || round.now_ns < exchange->request_time_ns) continue;
+    exchange->connection = std::make_unique<StreamConnection>(
+        replica_.network, replica_.clock, StreamSource{.id = node.id, .address = node.address, .avoids_leader = false},
+        StreamConnectionOptions{.type = StreamFrameType::kExchangeSeal,
+                                .first_index = generation == 0 ? kQueryGeneration : generation,
+                                .idle_timeout_ns = replica_.config.recovery_timeout_ns / kRequestTimeoutDivisor});
   }
 }
 
+// A sealed voter may not know this replica, and answers no peer frame. Only a leader or a candidate expects those.
+std::vector<Member> SealMonitor::list_recipients(const StreamRound& round) const {
+  const Membership& membership = round.notice.membership;
+  const bool is_local_sealed = is_sealed(generation_);
+  const bool may_lead = (round.is_leader || round.notice.leader_id == 0) && membership.has_voter(replica_.id) &&
+                        !replica_.tasks.latches.is_removed;
+  // Until the first commit, each voter knows all others.
+  if (!is_local_sealed && (!may_lead || round.commit_index == 0)) return {};
+  const PeerContacts contact_ids = replica_.published.contacts.load();
+  const auto is_silent_voter = [&](ReplicaId id) {
+    return membership.has_voter(id) && std::ranges::count(contact_ids, id) == 0;
+  };
+  if (!is_local_sealed && std::ranges::none_of(membership.get_members(), [&](const Member& member) {
+        return member.id != replica_.id && is_silent_voter(member.id);
+      })) {
+    return {};
+  }
+  std::vector<Member> nodes = list_known_nodes(replica_);
+  std::erase_if(nodes, [&](const Member& node) {
+    return is_local_sealed ? is_configured_observer(replica_.config, node.id) : !is_silent_voter(node.id);
+  });
+  return nodes;
+}
+
+std::vector<ReplicaId> SealMonitor::list_contact_ids(Nanoseconds now_ns) const {
+  std::vector<ReplicaId> ids;
+  for (const auto& [id, time_ns] : query_times_ns_) {
+    if (now_ns - time_ns < kContactTimeoutCount * replica_.config.election_timeout_ns) ids.push_back(id);
+  }
+  return ids;
+}
+
 void SealMonitor::read_response(const StreamRound& round, Exchange& exchange) {
-  Nanoseconds interval_ns = replica_.config.recovery_timeout_ns;
+  Nanoseconds interval_ns =
+      is_sealed(generation_) ? replica_.config.recovery_timeout_ns : replica_.config.election_timeout_ns;
   try {
     const std::optional<StreamFrame> frame = exchange.connection->read_frame(0);
     if (!frame) return;
@@ -60,7 +91,8 @@ void SealMonitor::read_response(const StreamRound& round, Exchange& exchange) {
     // Another cluster has taken over the address, or the node runs version 0.3.
     const bool is_refused = failure.get_reason() == DisconnectReason::kRejected ||
                             failure.get_reason() == DisconnectReason::kInvalidRequest;
-    if (!is_refused) interval_ns = StreamTiming(replica_.config).heartbeat_interval_ns;
+    if (is_refused) interval_ns = replica_.config.recovery_timeout_ns;
+    if (!is_refused && is_sealed(generation_)) interval_ns = 0;
   }
   exchange.request_time_ns = round.now_ns + interval_ns;
   exchange.connection.reset();
@@ -69,17 +101,25 @@ void SealMonitor::read_response(const StreamRound& round, Exchange& exchange) {
 bool SealMonitor::try_answer_request(const StreamRound& round, Consumer& consumer) {
   const StreamRequest& request = consumer.get_request();
   if (static_cast<StreamFrameType>(request.frame.type) != StreamFrameType::kExchangeSeal) return false;
-  if (!consumer.is_node() || is_observer(replica_.config, replica_.id)) {
+  if (!consumer.is_node() || is_configured_observer(replica_.config, replica_.id)) {
     consumer.finish_with_error(round, DisconnectReason::kInvalidRequest);
     return true;
   }
-  if (may_be_voter(consumer.get_connection_info()))
+  if (may_be_voter(consumer.get_connection_info())) {
     adopt_generation(round, consumer.get_node_id(), request.first_index);
+    if (!is_sealed(request.first_index) && !round.is_partitioned) record_query(consumer.get_node_id(), round.now_ns);
+  }
   const SealFrame frame{round.make_header(StreamFrameType::kSeal, sizeof(SealGeneration), /*has_checksum=*/true),
                         replica_.tasks.seal.generation};
   consumer.send_frame(round, view_bytes(frame));
   consumer.finish_stream();
   return true;
+}
+
+void SealMonitor::record_query(ReplicaId id, Nanoseconds now_ns) {
+  query_times_ns_[id] = now_ns;
+  if (query_times_ns_.size() <= std::tuple_size_v<PeerContacts>) return;
+  query_times_ns_.erase(std::ranges::min_element(query_times_ns_, {}, [](const auto& pair) { return pair.second; }));
 }
 
 // The key of a learner, a spare or a removed replica must not stop a cluster.

@@ -80,6 +80,8 @@ class Consumer {
   void discard_input();
   // For a consumer that is to be refused once its request has arrived.
   void release_slot();
+  // Precondition: !has_slot().
+  void take_slot(std::atomic<std::uint64_t>& active_count) { ++*(active_count_ = &active_count); }
   void finish_stream();
   void finish_with_error(const StreamRound& round, DisconnectReason reason, Index first_available_index = 0);
 

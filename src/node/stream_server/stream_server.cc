@@ -31,6 +31,9 @@ constexpr std::size_t kNodeFramesPerSubscriberFrame = 8;
 // Each node has slots for its stream and a probe, which the other nodes cannot take.
 constexpr std::size_t kReservedSlotCount = 2;
 
+// After the loss of a majority, its subscribers move to the survivors, and must not block `backup` and `recover`.
+constexpr std::size_t kBackupSlotCount = 8;
+
 using ConsumerList = std::list<Consumer>;
 
 // Passes consumers from one Task to the other.
@@ -65,6 +68,7 @@ struct SharedState {
   std::map<ReplicaId, std::atomic<std::uint64_t>> reserved_counts;
   std::atomic<std::uint64_t> subscriber_count = 0;
   std::atomic<std::uint64_t> node_count = 0;
+  std::atomic<std::uint64_t> backup_count = 0;
   std::atomic<std::uint64_t> offer_count = 0;  // The connections that this node has dialed take no slot.
   ConsumerQueue live_queue;
   ConsumerQueue history_queue;
@@ -179,7 +183,7 @@ class LiveTask final : public ConsumerTask {
         offer_sender_(replica),
         removal_monitor_(replica),
         seal_monitor_(replica),
-        node_prober_(replica),
+        node_prober_(replica, seal_monitor_),
         listener_(replica.network.create_listener(std::array{Channel::kStream})) {}
 
  private:
@@ -216,6 +220,13 @@ class LiveTask final : public ConsumerTask {
     if (!is_configured && round.notice.membership.find_member(id) == nullptr) return nullptr;
     std::atomic<std::uint64_t>& count = shared_.reserved_counts.at(is_configured ? id : 0);
     return count < kReservedSlotCount * (is_configured ? 1 : kMaxMembers) ? &count : nullptr;
+  }
+
+  bool may_take_backup_slot(const StreamRound& round, const Consumer& consumer) const {
+    const bool has_leader =
+        round.notice.leader_id != 0 && StreamTiming(get_replica().config).is_current(round.staleness_ns);
+    return (consumer.get_request().frame.reserved & kBackupRequestFlag) != 0 && !has_leader &&
+           shared_.backup_count < kBackupSlotCount;
   }
 
   void offer_connection(const StreamRound& round) {
@@ -285,6 +296,7 @@ class LiveTask final : public ConsumerTask {
       refuse_unsupported_node(round, consumer);
       return Outcome::kWaiting;
     }
+    if (!consumer.has_slot() && may_take_backup_slot(round, consumer)) consumer.take_slot(shared_.backup_count);
     if (!consumer.has_slot() && !consumer.reports_archive()) {
       refuse_request(round, consumer);
       return Outcome::kWaiting;
@@ -394,7 +406,7 @@ std::vector<std::pair<std::string, Task*>> StreamServer::get_tasks() {
 
 std::uint64_t StreamServer::get_subscriber_count() const {
   const SharedState& shared = parts_->shared;
-  std::uint64_t count = shared.subscriber_count + shared.node_count;
+  std::uint64_t count = shared.subscriber_count + shared.node_count + shared.backup_count;
   for (const auto& [id, reserved_count] : shared.reserved_counts) count += reserved_count;
   return count;
 }

@@ -3,6 +3,7 @@
 
 #include "archive/archive_reader.h"
 #include "backup/backup.h"
+#include "backup/incomplete_backup.h"
 #include "operations/stopped_cluster.h"
 #include "os/scoped_directory.h"
 #include "simulation/scenarios/scenario.h"
@@ -29,9 +30,10 @@ class FakeReplacement final : public ReplacementCluster {
     if (before_restore) before_restore();
     return ArchiveReader(options.source_directories).read_end().index;
   }
-  void discard_files() override { fs::remove_all(backup_directory_); }
+  void discard_files() override { is_discarded = true; }
 
   std::function<void()> before_restore;
+  bool is_discarded = false;
 
  private:
   fs::path backup_directory_;
@@ -47,10 +49,11 @@ class DisasterScenario : public Scenario {
             static_cast<std::uint32_t>(cluster.get_scheduler().get_random()())};
   }
 
-  RecoveryResult recover_log(const ReplicaIds& survivor_ids, const ReplicaIds& lost_ids) {
+  RecoveryResult recover_log(const ReplicaIds& survivor_ids, const ReplicaIds& lost_ids, BackupOptions options = {}) {
+    options.lost_replica_ids = lost_ids;
     RemoteLog log = open_log();
     return StoppedCluster(log, get_cluster().get_admin_network(), kTimeoutNs)
-        .recover_log(survivor_ids, {.lost_replica_ids = lost_ids}, replacement);
+        .recover_log(survivor_ids, options, replacement);
   }
 
   // Submits commands during a random time, and during `body`.
@@ -142,7 +145,10 @@ TEST_F(DisasterScenario, RecoveryHasTheStateThatOnlyTheMemoryOfASurvivorHolds) {
   const std::size_t command_count = count_applied_commands();
   get_node(1).get_disk().flip_bit("segment-0000", 20000);
   advance_time(5 * kSecond);
-  const RecoveryResult result = recover_log({1}, {2, 3});
+  EXPECT_THAT([&] { recover_log({1}, {2, 3}); }, ThrowsMessage<Error>(HasSubstr("--allow-unconfirmed-state")));
+  EXPECT_TRUE(fs::remove_all(get_incomplete_backup_path(get_backup_directory())));
+  const RecoveryResult result = recover_log({1}, {2, 3}, {.allows_unconfirmed_state = true});
+  EXPECT_EQ(result.backup.unconfirmed_snapshot_index, result.backup.snapshot_index);
   EXPECT_EQ(get_status(1).snapshot_index, 0);
   EXPECT_GE(result.backup.snapshot_index, get_history().get_applied_commands().back().index);
   expect_commands_in_backup(result.backup, command_count);
@@ -156,7 +162,7 @@ TEST_F(DisasterScenario, RecoveryRefusesAClusterThatCanStillCommit) {
   converge_cluster();
 }
 
-TEST_F(DisasterScenario, FailedRecoveryDiscardsItsFilesAndEndsItsSeal) {
+TEST_F(DisasterScenario, FailedRecoveryKeepsItsBackupAndEndsItsSeal) {
   start_cluster({.replica_count = 3});
   crash_nodes({1, 2});
   replacement.before_restore = [&] {
@@ -164,9 +170,47 @@ TEST_F(DisasterScenario, FailedRecoveryDiscardsItsFilesAndEndsItsSeal) {
     throw_error("the disk is full");
   };
   EXPECT_THAT([&] { recover_log({3}, {1, 2}); }, ThrowsMessage<Error>(HasSubstr("the disk is full")));
-  EXPECT_FALSE(fs::exists(get_backup_directory()));
+  EXPECT_TRUE(replacement.is_discarded);
+  EXPECT_TRUE(fs::exists(get_backup_directory()));
   start_nodes({1, 2});
   converge_cluster();
+}
+
+TEST_F(DisasterScenario, RecoverySucceedsIfALaterSurvivorStopsBeforeTheConfirmation) {
+  start_cluster();
+  crash_nodes({1, 2, 3});
+  replacement.before_restore = [&] { crash_nodes({5}); };
+  recover_log({4, 5}, {1, 2, 3});
+  EXPECT_FALSE(replacement.is_discarded);
+  start_nodes({1, 2, 3, 5});
+  expect_no_service();
+}
+
+TEST_F(DisasterScenario, VoterWithAStalledDiskIsNoPartOfAMajority) {
+  start_cluster({.replica_count = 3});
+  stall_disks({3}, 1000 * kSecond);
+  commit_commands(2);
+  wait_until("the stall", [&] { return has_stalled_disk(get_status(3)); });
+  crash_nodes({1});
+  const std::size_t command_count = count_applied_commands();
+  expect_commands_in_backup(recover_log({2, 3}, {1}).backup, command_count);
+}
+
+TEST_F(DisasterScenario, SourceAndRingReplaceADiskThatBlocksReads) {
+  ClusterOptions options{.replica_count = 3};
+  options.config.segment_size_bytes *= 16;
+  start_cluster(options);
+  commit_commands(150, 1000);
+  const fs::path source = get_backup_directory().parent_path() / "source";
+  RemoteLog log = open_log();
+  create_backup(log, source, {});
+  stall_disks({3}, 1000 * kSecond);
+  commit_commands(3);
+  advance_time(10 * kMillisecond);
+  power_off_nodes({1, 2});
+  const std::size_t command_count = count_applied_commands();
+  EXPECT_THAT([&] { recover_log({3}, {1, 2}); }, ThrowsMessage<Error>(HasSubstr("Keep the nodes running")));
+  expect_commands_in_backup(recover_log({3}, {1, 2}, {.source_directories = {source}}).backup, command_count);
 }
 
 }  // namespace

@@ -506,6 +506,151 @@ TEST_F(UnsyncedDamageTest, FailedCopyIsRemoved) {
   EXPECT_TRUE(fs::is_empty(directory / fmt::format("{:020}.damaged", 5)));
 }
 
+// Releases before 0.3 wrote no trailer, and recorded no end of a backup.
+TEST_F(ArchiveTest, UncommittedFileShowsThatAFullFileIsTheLast) {
+  {
+    ArchiveWriter writer(directory, make_archive_origin(1, "ledger"), 256 * kMebibyte);
+    const ByteVector payload(kMaxCommandBytes);
+    const auto encode_next_entry = [&] {
+      return encode_entry({.sequence = 1, .type = EntryType::kCommand}, payload, writer.get_last_id());
+    };
+    while (writer.get_last_id().index * kMaxEntryBytes < 256 * kMebibyte) writer.append_entries(encode_next_entry());
+    writer.sync_entries();
+    writer.store_uncommitted_entries(encode_next_entry());
+  }
+  EXPECT_EQ(read_archive({directory}),
+            list_archive_files(directory, ArchiveFileType::kUncommitted).at(0).base_index + 1);
+}
+
+TEST_F(ArchiveTest, BackupWithoutARecordedEndIsIncompleteIfItsLastFileIsFull) {
+  write_snapshot(directory, write_archive(root / "history", 5));
+  ArchiveWriter writer(directory, make_archive_origin(1, "ledger"), 256 * kMebibyte);
+  const ByteVector payload(kMaxCommandBytes);
+  const Index full_index = 5 + (256 * kMebibyte / kMaxEntryBytes) + 1;
+  while (writer.get_last_id().index <= full_index) {
+    writer.append_entries(encode_entry({.sequence = 1, .type = EntryType::kCommand}, payload, writer.get_last_id()));
+  }
+  writer.sync_entries();
+  EXPECT_EQ(read_archive({directory}, 6), full_index + 1);
+  ASSERT_TRUE(fs::remove(get_file_path(full_index + 1)));
+  EXPECT_THAT([&] { read_archive({directory}, 6); }, throws_error("is full"));
+  EXPECT_EQ(read_archive({directory}, 6, full_index), full_index);
+}
+
+TEST_F(ArchiveTest, InterruptedWriteThatMayBeACorruptTrailerNeedsALastIndex) {
+  const Index last_index = (kMebibyte / kEntryBytes) + 1;
+  {
+    ArchiveWriter writer(directory, make_archive_origin(1, "ledger"), 2 * kMebibyte);
+    append_entries(writer, last_index);
+    writer.sync_entries();
+    append_entries(writer, last_index + 1);
+  }
+  const std::size_t end_offset = sizeof(ArchiveHeader) + (last_index * kEntryBytes);
+  for (std::size_t size_bytes = sizeof(kArchiveTrailer); size_bytes > 0; --size_bytes) {
+    fs::resize_file(get_file_path(1), end_offset + size_bytes);
+    EXPECT_THAT([&] { read_archive({directory}); }, throws_error("is full"));
+    EXPECT_EQ(read_archive({directory}, 1, last_index), last_index);
+  }
+  open_writer(directory);  // Truncates the partial entry.
+  EXPECT_EQ(read_archive({directory}), last_index);
+  fs::resize_file(get_file_path(1), end_offset + sizeof(kArchiveTrailer));
+  EXPECT_THAT([&] { read_archive({directory}); }, throws_error("is full"));
+}
+
+TEST_F(ArchiveTest, DamagedTrailerHidesNoMissingFile) {
+  const EntryId known_id = write_archive(directory, 1);
+  write_archive(other_directory, 1);
+  const ByteVector payload(kMaxCommandBytes);
+  const Index full_index = (kMebibyte / kMaxEntryBytes) + 2;
+  for (const fs::path& path : {directory, other_directory}) {
+    ArchiveWriter writer(path, make_archive_origin(1, "ledger"), kMebibyte);
+    while (writer.get_last_id().index < full_index + (path == directory ? 2 : 1)) {
+      writer.append_entries(encode_entry({.sequence = 1, .type = EntryType::kCommand}, payload, writer.get_last_id()));
+    }
+    writer.sync_entries();
+  }
+  ASSERT_TRUE(fs::remove(get_file_path(full_index + 1)));
+  const std::size_t size_bytes = fs::file_size(get_file_path(1));
+  const auto read_to_end = [&] {
+    ArchiveReader(std::vector{directory, other_directory}).read_entries(2, kMaxIndex, known_id, [](const Entry&) {});
+  };
+  for (std::size_t corrupt_bytes = 1; corrupt_bytes <= sizeof(kArchiveTrailer); ++corrupt_bytes) {
+    flip_bit(get_file_path(1), size_bytes - corrupt_bytes);
+    EXPECT_THAT(read_to_end, throws_error("is full"));
+  }
+  for (const std::size_t removed_bytes : {1, 9}) {
+    fs::resize_file(get_file_path(1), size_bytes - removed_bytes);
+    EXPECT_THAT(read_to_end, throws_error("is full"));
+  }
+}
+
+// After a downgrade, 0.2.0 may have started the next file.
+TEST_F(ArchiveTest, FullLastFileAfterATrailerMayBeIncomplete) {
+  write_archive(directory, kEntriesPerFile + 1);
+  ArchiveWriter writer(directory, make_archive_origin(1, "ledger"), 256 * kMebibyte);
+  const ByteVector payload(kMaxCommandBytes);
+  for (std::size_t size_bytes = kEntryBytes; size_bytes < 256 * kMebibyte; size_bytes += kMaxEntryBytes) {
+    writer.append_entries(encode_entry({.sequence = 1, .type = EntryType::kCommand}, payload, writer.get_last_id()));
+  }
+  writer.sync_entries();
+  EXPECT_THAT([&] { read_archive({directory}); }, throws_error("is full"));
+}
+
+// Releases before 0.3 wrote no trailer, and a backup of a log that had no snapshot looks like an archive.
+TEST_F(ArchiveTest, FullLastFileWithoutATrailerIsIncomplete) {
+  const ByteVector payload(kMaxCommandBytes);
+  for (const auto& [size_bytes, file_count] : {std::pair(kMebibyte, 3U), std::pair(256 * kMebibyte, 2U)}) {
+    fs::remove_all(directory);
+    ArchiveWriter writer(directory, make_archive_origin(1, "ledger"), size_bytes);
+    while (writer.get_last_id().index <= (file_count - 1) * ((size_bytes / kMaxEntryBytes) + 1)) {
+      writer.append_entries(encode_entry({.sequence = 1, .type = EntryType::kCommand}, payload, writer.get_last_id()));
+    }
+    writer.sync_entries();
+    const std::vector<ArchiveFileName> names = list_archive_files(directory, ArchiveFileType::kEntries);
+    ASSERT_EQ(names.size(), file_count);
+    for (const ArchiveFileName& name : names) {
+      const ArchiveHeader header = ArchiveFile(name, ArchiveFile::Access::kRead).get_header();
+      fs::resize_file(name.path, sizeof(header) + header.synced_size_bytes);
+    }
+    EXPECT_EQ(read_archive({directory}), writer.get_last_id().index);
+    fs::remove(names.back().path);
+    EXPECT_THAT([&] { read_archive({directory}); }, throws_error("is full"));
+  }
+}
+
+TEST_F(ArchiveTest, FullFileOfAnIdleArchiverHasASuccessor) {
+  ArchiveWriter writer = open_writer(directory);
+  append_entries(writer, kEntriesPerFile);
+  writer.start_file_if_full();
+  EXPECT_TRUE(fs::exists(get_file_path(kEntriesPerFile + 1)));
+  EXPECT_EQ(read_archive({directory}), kEntriesPerFile);
+}
+
+TEST_F(ArchiveTest, KilledBackupOfVersion02IsRecognizedByItsName) {
+  const fs::path path = root / "backup.incomplete-12";
+  write_archive(path, 5);
+  EXPECT_THAT([&] { read_archive({path / ""}); }, throws_error("its backup was interrupted"));
+  EXPECT_EQ(read_archive({path}, 1, 5), 5);
+}
+
+TEST_F(UnsyncedDamageTest, HistoryThatDivergesInsideItLeavesACopy) {
+  // Entry 5 is no longer identifiable.
+  for (std::size_t offset = 0; offset < kEntryBytes; ++offset) {
+    flip_bit(get_file_path(1), sizeof(ArchiveHeader) + (4 * kEntryBytes) + offset);
+  }
+  {
+    ArchiveWriter writer = open_writer(directory);
+    EXPECT_THAT([&] { append_entries(writer, 9, 1); }, throws_error("is that file before its repair"));
+  }
+  write_archive(other_directory, 5);
+  EXPECT_EQ(read_archive({other_directory, directory / fmt::format("{:020}.damaged", 5)}, 1, 9), 9);
+}
+
+TEST_F(UnsyncedDamageTest, CompleteRepairLeavesNoCopy) {
+  write_archive(directory, 9);
+  EXPECT_FALSE(fs::exists(directory / fmt::format("{:020}.damaged", 5)));
+}
+
 TEST_F(ArchiveTest, UnpublishedSnapshotIsRemoved) {
   class FailingInput final : public SnapshotInput {
     void read_bytes(MutableBytes /*bytes*/) override { throw_error("injected failure"); }

@@ -65,5 +65,13 @@ TEST(RecoveryAdviceTest, RemovedReplicaDecidesOnlyIfTheOthersStillListIt) {
   EXPECT_THAT(advise_on_recovery(nodes), HasSubstr("was removed"));
 }
 
+TEST(RecoveryAdviceTest, RemovedReplicasWithoutAVoterAreKept) {
+  std::array nodes{create_node(WaitReason::kRemoved, 10)};
+  nodes[0].status.id = 1;
+  for (const ReplicaId id : {4, 5}) nodes[0].status.membership.add_member({.id = id, .is_voter = 1});
+  EXPECT_THAT(advise_on_recovery(nodes), HasSubstr("the voters 4, 5 do not answer"));
+  EXPECT_THAT(advise_on_recovery(nodes), HasSubstr("Keep the files of each removed replica"));
+}
+
 }  // namespace
 }  // namespace flatlog

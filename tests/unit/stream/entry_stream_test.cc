@@ -151,6 +151,22 @@ TEST_F(EntryStreamTest, NotRetainedIsReportedOnlyAfterAllNodes) {
   expect_entries(stream, 2000);
 }
 
+TEST_F(EntryStreamTest, SkippingSubscriberReachesARingThatRetainsMoreThanTheLog) {
+  commit_entries(2000);
+  for (const auto& [id, node] : nodes) node->storage.statistics.first_retained_index = 1'000'000;
+  EntryStream stream = open_stream({2, 3, 1}, {.role = ReaderRole::kSkippingSubscriber});
+  for (int gap_count = 0;; ++gap_count) {
+    ASSERT_LE(gap_count, 3);
+    try {
+      ASSERT_FALSE(stream.read_entries(kSecond).entries.empty());
+      return;
+    } catch (const IndexNotRetained& error) {
+      stream.seek_to_index(error.get_first_available_index());
+      commit_entries(20);
+    }
+  }
+}
+
 TEST_F(EntryStreamTest, ResumesElsewhereWhenSegmentIsRecycledOrUnreadable) {
   commit_entries(5000);
   EntryStream stream = open_stream({2, 3, 1});
