@@ -249,6 +249,15 @@ void Replica::recover() {
 
 void Replica::enforce_revocations() { parts_->view.tasks.revocations.enforce_revocations(parts_->view.network); }
 
+void Replica::finish_run() {
+  try {
+    if (!parts_->storage->is_read_only()) parts_->storage->finish_run();
+  } catch (const Error& error) {
+    log_message(LogLevel::kWarning, "replica {} cannot complete its files at its stop: {}", parts_->view.id,
+                error.what());
+  }
+}
+
 const ReplicaAgents& Replica::get_agents() const { return parts_->agents; }
 
 std::size_t Replica::get_max_image_bytes() const {

@@ -104,6 +104,9 @@ class Replica {
   // Passes new revocations to the Network. The thread that called recover repeats it every few milliseconds.
   void enforce_revocations();
 
+  // Leaves the files ready for the next start, or logs why it cannot. Blocks. Call once, after all threads have ended.
+  void finish_run();
+
   [[nodiscard]] const ReplicaAgents& get_agents() const;
   // The heap memory that the before-images of a save can take.
   [[nodiscard]] std::size_t get_max_image_bytes() const;

@@ -18,17 +18,21 @@ namespace fs = std::filesystem;
 // Earlier versions accept any file whose name starts with "metadata".
 constexpr const char* kJoinMarkName = "metadata.join";
 
-// A field that changes by itself, as the id of XFS does with its device number, is harmless: the write generation then
-// identifies the directory. Only the path tells a clone of the block device from its original.
-std::uint64_t compute_directory_hash(const fs::path& directory) {
+// Only the path tells a clone of the block device from its original.
+std::string describe_inode(const fs::path& directory) {
   struct statx status{};
+  // Opening the directory reports the error.
+  if (statx(AT_FDCWD, directory.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) return {};
+  return fmt::format("{} {}.{} {}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec,
+                     fs::canonical(directory).native());
+}
+
+// The filesystem's id may change by itself, as that of XFS does with its device number. The write generation then
+// identifies the directory.
+std::uint64_t compute_directory_hash(const fs::path& directory) {
   struct statvfs filesystem{};
-  if (statx(AT_FDCWD, directory.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0 ||
-      statvfs(directory.c_str(), &filesystem) != 0) {
-    return 0;  // Opening the directory reports the error.
-  }
-  return compute_text_checksum(fmt::format("{} {} {}.{} {}", filesystem.f_fsid, status.stx_ino, status.stx_btime.tv_sec,
-                                           status.stx_btime.tv_nsec, fs::canonical(directory).native()));
+  if (statvfs(directory.c_str(), &filesystem) != 0) return 0;
+  return compute_text_checksum(fmt::format("{} {}", filesystem.f_fsid, describe_inode(directory)));
 }
 
 // The layout of `flatlog init` on one host. A volume that holds the data also holds the configuration, and if it is
@@ -64,6 +68,7 @@ DirectoryLocation::DirectoryLocation(const fs::path& config_path, const Config& 
       location_(find_filesystem_location(directory_)),
       location_hash_(compute_location_hash(directory_, location_)),
       directory_hash_(compute_directory_hash(directory_)),
+      inode_hash_(compute_text_checksum(describe_inode(directory_))),
       is_local_cluster_(is_local_cluster(config_path, config, node)) {}
 
 void DirectoryLocation::check_rebuild(const std::optional<LocationRecord>& record, const fs::path& record_path,

@@ -25,6 +25,7 @@ class DirectoryLocation {
   DirectoryLocation(const std::filesystem::path& config_path, const Config& config, const NodeConfig& node);
 
   [[nodiscard]] std::uint64_t get_directory_hash() const { return directory_hash_; }
+  [[nodiscard]] std::uint64_t get_inode_hash() const { return inode_hash_; }
   [[nodiscard]] LocationRecord get_record() const { return {.location_hash = location_hash_}; }
   // Throws Error unless the directory was marked after the last start, or no volume can be missing there. `record` is
   // from the file `record_path`.
@@ -40,6 +41,7 @@ class DirectoryLocation {
   FilesystemLocation location_;
   std::uint64_t location_hash_;
   std::uint64_t directory_hash_;
+  std::uint64_t inode_hash_;
   bool is_local_cluster_;
 };
 

@@ -22,6 +22,7 @@ class DirectoryRecordFile final : public DirectoryRecordStore {
 
   [[nodiscard]] std::string get_path() const override { return path_; }
   [[nodiscard]] std::uint64_t get_directory_hash() const override { return location_.get_directory_hash(); }
+  [[nodiscard]] std::uint64_t get_inode_hash() const override { return location_.get_inode_hash(); }
 
   [[nodiscard]] std::optional<DirectoryRecord> load_record() const override {
     RecordBytes bytes{};

@@ -129,6 +129,12 @@ class DirectoryStorage final : public Storage {
     writer_.get_file_monitor().scrub_files(pace);
   }
 
+  void finish_run() override {
+    CHECK(!is_read_only());
+    snapshots_.restore_deleted_files();
+    recorder_->record_stop();
+  }
+
   LogWriter& get_log_writer() override { return writer_; }
   SnapshotStore& get_snapshot_store() override { return snapshots_; }
   [[nodiscard]] const StorageStatistics& get_statistics() const override { return log_state_.statistics; }

@@ -49,11 +49,10 @@ void StorageMonitor::pace_read(std::size_t size_bytes) {
   monitor_files_for(static_cast<Nanoseconds>(duration_ns));
 }
 
-// Each check of a corrupt file requests a snapshot, so the periodic one waits for the end of a save.
 bool StorageMonitor::is_check_due() const {
   const LogWriter& writer = replica_.storage.get_log_writer();
   return writer.is_file_check_due() || (writer.has_deleted_file() && !has_deleted_file()) ||
-         (replica_.clock.get_monotonic_ns() >= check_time_ns_ && !snapshotter_.is_using_files());
+         replica_.clock.get_monotonic_ns() >= check_time_ns_;
 }
 
 // The replica keeps running, because its descriptors may be the only way to the data. Its log counts as full.
@@ -75,7 +74,7 @@ void StorageMonitor::check_files() {
         path, replica_.id);
   }
   replica_.tasks.files.has_deleted_file = !path.empty();
-  snapshotter_.set_unrestorable_file(!path.empty() && !is_restore_postponed);
+  if (path.empty() || !is_restore_postponed) snapshotter_.set_unrestorable_file(!path.empty());
   const bool awaits_snapshotter = is_restore_postponed && snapshotter_.is_using_files();
   check_time_ns_ = replica_.clock.get_monotonic_ns() + (awaits_snapshotter ? 0 : kCheckIntervalNs);
 }

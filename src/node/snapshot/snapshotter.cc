@@ -7,6 +7,7 @@ namespace flatlog {
 namespace {
 
 constexpr Nanoseconds kMinRetryIntervalNs = kSecond;
+constexpr Nanoseconds kPauseTimeoutNs = 100 * kMillisecond;
 
 struct SaveAborted {};
 
@@ -53,12 +54,24 @@ void Snapshotter::take_writer(Owner expected_owner, Owner new_owner) {
 }
 
 bool Snapshotter::try_run_between_writes(const std::function<void()>& action) {
+  const Nanoseconds deadline_ns = replica_.clock.get_monotonic_ns() + kPauseTimeoutNs;
+  is_pause_requested_ = true;
+  while (is_using_files() && replica_.clock.get_monotonic_ns() < deadline_ns) replica_.clock.sleep_for(kMillisecond);
   Owner owner = writer_owner_;
-  if (owner != Owner::kNone && owner != Owner::kWaitingSnapshotter) return false;
-  if (!writer_owner_.compare_exchange_strong(owner, Owner::kOther)) return false;
+  const bool is_owner = (owner == Owner::kNone || owner == Owner::kWaitingSnapshotter) &&
+                        writer_owner_.compare_exchange_strong(owner, Owner::kOther);
+  is_pause_requested_ = false;
+  if (!is_owner) return false;
   action();
   writer_owner_ = owner;
   return true;
+}
+
+void Snapshotter::pause_if_requested() {
+  if (!is_pause_requested_) return;
+  writer_owner_ = Owner::kWaitingSnapshotter;
+  while (is_pause_requested_) replica_.clock.sleep_for(kMillisecond);
+  take_writer(Owner::kWaitingSnapshotter, Owner::kSnapshotter);
 }
 
 void Snapshotter::run_as_owner(void (Snapshotter::*action)()) {
@@ -163,9 +176,13 @@ bool Snapshotter::write_snapshot() {
   const auto [writer, info, result_checksum, applied_bytes, paused_ns] = write_content();
   wait_for_confirmation({info.last_id.index, result_checksum});
   ProgressLog progress = create_progress_log(replica_, "reads its snapshot back", info.size_bytes);
-  if (const std::string damage = writer->find_external_damage({std::bind_front(&ProgressLog::add_bytes, &progress)});
-      !damage.empty())
+  const auto pace_read = [&](std::size_t size_bytes) {
+    progress.add_bytes(size_bytes);
+    pause_if_requested();
+  };
+  if (const std::string damage = writer->find_external_damage({pace_read}); !damage.empty()) {
     throw SnapshotUnreadable(damage);
+  }
   has_unreadable_save_ = false;
   if (replica_.tasks.latches.has_diverged) return false;
   writer->publish_snapshot();
@@ -190,12 +207,17 @@ Snapshotter::WrittenSnapshot Snapshotter::write_content() {
       requested_index > previous_attempted_index ? requested_index : 0, previous_size_bytes == 0 && !has_aborted_view_);
   const EntryId last_id = state.read_applied_id(*view);
   attempted_index_ = last_id.index;
+  // A node with an unrestorable file counts toward no commit, and this save may repair that file.
+  const auto is_urgent = [this] {
+    return has_aborted_view_ || has_unrestorable_file_ || is_pause_requested_ || source_.is_urgent();
+  };
   SnapshotPacer pacer(replica_.clock, replica_.storage.get_statistics(), replica_.config.snapshot_bytes_per_s,
-                      previous_size_bytes + size_bytes, [this] { return has_aborted_view_ || source_.is_urgent(); });
+                      previous_size_bytes + size_bytes, is_urgent);
   ProgressLog progress = create_progress_log(replica_, "saves a snapshot", 0);
   std::unique_ptr<SnapshotWriter> writer = store.create_writer([&](std::size_t chunk_bytes) {
     if (is_writer_requested_) throw SaveAborted();
     pacer.wait_before_write(chunk_bytes);
+    pause_if_requested();
     written_bytes_.add(chunk_bytes);
     progress.add_bytes(chunk_bytes);
   });

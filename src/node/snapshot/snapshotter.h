@@ -41,7 +41,8 @@ class Snapshotter final : public Task {
   [[nodiscard]] std::uint64_t get_written_bytes() const { return written_bytes_.get(); }
   // Whether it is loading or writing a snapshot, as opposed to waiting for the record that confirms one.
   [[nodiscard]] bool is_using_files() const { return writer_owner_ == Owner::kSnapshotter; }
-  // Runs `action` while no Task writes a snapshot file. Returns false, without calling it, if one does.
+  // Runs `action` while no Task writes a snapshot file, and pauses a save for that. Returns false, without calling it,
+  // during a download or a load, or if the save does not pause soon. For one Task.
   bool try_run_between_writes(const std::function<void()>& action);
   // Whether a file stayed deleted after the snapshot files were restored.
   [[nodiscard]] bool has_unrestorable_file() const { return has_unrestorable_file_; }
@@ -67,6 +68,8 @@ class Snapshotter final : public Task {
 
   // Waits until `expected_owner` has the writer, and replaces it.
   void take_writer(Owner expected_owner, Owner new_owner);
+  // Lets try_run_between_writes proceed, if it waits.
+  void pause_if_requested();
   // Runs `action` as the writer's owner, unless another Task owns or requests it.
   void run_as_owner(void (Snapshotter::*action)());
   void load_snapshot();
@@ -102,6 +105,7 @@ class Snapshotter final : public Task {
 
   std::atomic<Owner> writer_owner_ = Owner::kNone;
   std::atomic<bool> is_writer_requested_ = false;
+  std::atomic<bool> is_pause_requested_ = false;
   std::atomic<bool> has_unrestorable_file_ = false;
   std::atomic<bool> has_state_of_later_code_ = false;
   std::atomic<bool> is_saving_ = false;

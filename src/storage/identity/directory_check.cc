@@ -75,6 +75,17 @@ LogPosition find_covered_end(const DirectoryContents& contents, LogPosition posi
   return std::max(last_batch.get_end_position(), is_covered ? position : 0);
 }
 
+// Without a marker, only a clean stop shows that a copy has all of the last run.
+bool may_be_incomplete_copy(const DirectoryContents& contents, const DirectoryRecordStore& record_store) {
+  const MetadataRecord& metadata = contents.metadata.get_record();
+  const auto run = read_side_record<RunRecord>(contents.log_disk, contents.metadata.get_identity());
+  if (run.write_generation != metadata.write_generation || run.inode_hash == record_store.get_inode_hash())
+    return false;
+  const MarkerState& marker = run.final_marker;
+  return marker.incarnation_id == 0 || marker.metadata_sequence > metadata.sequence ||
+         marker.log_position > find_covered_end(contents, marker.log_position, marker.get_last_index());
+}
+
 }  // namespace
 
 // The marker knows exactly what was durable. Without one, the disk is searched for evidence.
@@ -103,6 +114,10 @@ DirectoryCheckResult assess_directory(const StorageOptions& options, const Direc
                has_marker ? find_covered_end(contents, marker->log_position, marker->get_last_index()) : 0);
   if (end_position < last_record.generation_position) {
     return {describe_lost_range(end_position, last_record.generation_position)};
+  }
+  if (!has_marker && record && record->directory_hash != record_store->get_directory_hash() &&
+      may_be_incomplete_copy(contents, *record_store)) {
+    return make_replaced_result(record_store->get_path());
   }
   if (!has_marker) {
     return {find_damage_without_marker(contents.segments, metadata, contents.scan, options.transfer_size_bytes)};

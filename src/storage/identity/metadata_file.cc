@@ -97,8 +97,12 @@ void MetadataFile::write_current_record() {
 
 void MetadataFile::repair_identity() {
   for (std::size_t copy = 0; copy < kCopyCount; ++copy) {
-    if (!is_identity_intact_[copy]) write_record(*file_, copy * slot_size_bytes_, slot_size_bytes_, identity_, 0);
+    if (!is_identity_intact_[copy]) write_identity(copy);
   }
+}
+
+void MetadataFile::write_identity(std::size_t copy) const {
+  write_record(*file_, copy * slot_size_bytes_, slot_size_bytes_, identity_, 0);
 }
 
 bool MetadataFile::load_identity(const Disk& disk) {

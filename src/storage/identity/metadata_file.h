@@ -51,6 +51,8 @@ class MetadataFile {
   void save_record(const MetadataRecord& record);
   // Rewrites a corrupt copy of the identity.
   void repair_identity();
+  // Durably writes one copy of the identity. Any thread.
+  void write_identity(std::size_t copy) const;
 
   [[nodiscard]] File& get_file() const { return *file_; }
   [[nodiscard]] std::uint64_t get_size_bytes() const { return 2 * kCopyCount * slot_size_bytes_; }

@@ -22,6 +22,16 @@ void RunRecorder::record_start() {
   refresh_directory_record(0);
 }
 
+void RunRecorder::record_stop() { save_run_record(Marker(devices_.marker).load_state().value_or(MarkerState{})); }
+
+void RunRecorder::save_run_record(const MarkerState& final_marker) {
+  if (devices_.directory_record_store == nullptr) return;
+  save_side_record(devices_.log_disk, metadata_.get_identity(),
+                   RunRecord{.write_generation = run_.start_record.write_generation,
+                             .inode_hash = devices_.directory_record_store->get_inode_hash(),
+                             .final_marker = final_marker});
+}
+
 void RunRecorder::repair_side_files(bool is_host_file_written) {
   has_all_side_files_ = has_all_side_files_ || (try_save_records(&RunRecorder::save_records_before_metadata) &&
                                                 try_save_records(&RunRecorder::save_records_after_metadata));
@@ -47,6 +57,7 @@ void RunRecorder::save_records_before_metadata() {
                     .rebuild_id = store->load_rebuild_record().value_or(RebuildRecord{}).id,
                     .last_index = run_.last_index});
   }
+  save_run_record({});
   if (!run_.observer_committed_id) return;
   save_side_record(devices_.log_disk, metadata_.get_identity(),
                    ObserverRecord{.write_generation = generation, .committed_id = *run_.observer_committed_id});

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "storage/identity/host_record.h"
+#include "storage/identity/marker.h"
 
 namespace flatlog {
 
@@ -26,6 +27,8 @@ class RunRecorder {
   // Durably starts the run's write generation. A crash at any point leaves a directory that the next start accepts.
   // Precondition: the metadata has a file.
   void record_start();
+  // Durably records that the directory has the whole run. Throws Error. Precondition: nothing is written afterwards.
+  void record_stop();
   // Creates the side files for which record_start found no space, and restores a changed or deleted host record.
   void repair_side_files(bool is_host_file_written);
   // Saves the directory record with `log_position`, unless it is unchanged. Logs the first failure.
@@ -37,6 +40,7 @@ class RunRecorder {
   void save_records_after_metadata();
   // Returns false if the volume is full.
   bool try_save_records(void (RunRecorder::*save_records)());
+  void save_run_record(const MarkerState& final_marker);
   void save_directory_record(LogPosition log_position);
 
   const StorageDevices& devices_;

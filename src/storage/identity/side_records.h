@@ -3,6 +3,7 @@
 #pragma once
 
 #include "storage/files.h"
+#include "storage/identity/marker.h"
 
 namespace flatlog {
 
@@ -25,6 +26,17 @@ struct StartRecord {
   std::uint64_t recorded_generation = 0;  // Of the DirectoryRecord that it found, or 0.
   std::uint64_t rebuild_id = 0;           // Of the RebuildRecord that it found, or 0.
   Index last_index = 0;                   // Of the batch that ended at its generation_position, or 0 if unknown.
+};
+
+// Tells a copy that was made during a run from the directory itself, and from a copy that was made after a clean stop.
+struct RunRecord {
+  static constexpr const char* kFileName = "metadata.run";
+  static constexpr std::uint32_t kMagic = 0x4e524c46;  // "FLRN"
+
+  RecordPrefix prefix;
+  std::uint64_t write_generation = 0;  // Of that run. A version before 0.5 leaves an obsolete record.
+  std::uint64_t inode_hash = 0;        // DirectoryRecordStore::get_inode_hash in that run.
+  MarkerState final_marker;            // At its clean stop. Until then the incarnation id is 0.
 };
 
 // Names the host on which the directory last ran. Only HostRecordFile knows its salt.
@@ -89,7 +101,8 @@ void save_side_record(Disk& log_disk, const DirectoryIdentity& identity, const R
 // Syncs the files that a running node writes.
 inline void sync_side_files(Disk& log_disk) {
   constexpr std::array kFileNames = {StartRecord::kFileName,   HostRecord::kFileName,     RingRecord::kFileName,
-                                     MinRingRecord::kFileName, ObserverRecord::kFileName, ArchiveRecord::kFileName};
+                                     MinRingRecord::kFileName, ObserverRecord::kFileName, ArchiveRecord::kFileName,
+                                     RunRecord::kFileName};
   for (const std::string& name : log_disk.list_files()) {
     if (std::ranges::count(kFileNames, name) > 0) log_disk.open_file(name)->sync_data();
   }

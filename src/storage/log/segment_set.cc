@@ -80,12 +80,14 @@ std::optional<std::uint64_t> SegmentSet::read_sequence(const Segment& segment, s
   return is_header_intact ? std::optional(kNoSequence) : std::nullopt;
 }
 
-bool SegmentSet::try_restore_first_header(const Segment& segment, LogPosition durable_position) const {
+bool SegmentSet::try_restore_first_header(const Segment& segment, LogPosition durable_position,
+                                          HeaderFault fault) const {
   const std::uint64_t sequence = segment.sequence;
   if (sequence != kNoSequence && sequence * segment_size_bytes_ >= durable_position) return false;
   const AlignedBuffer buffer(block_size_bytes_);
   const Bytes block = buffer.read_file(*segment.file, 0);
-  if (block.size() < block_size_bytes_ || decode_record<BatchHeader>(block, salt_)) return true;
+  if (block.size() < block_size_bytes_ || (fault == HeaderFault::kCorrupt && decode_record<BatchHeader>(block, salt_)))
+    return true;
 
   const std::unique_lock lock(first_header_lock_, std::try_to_lock);
   if (!lock || segment.sequence != sequence) return false;
@@ -98,7 +100,7 @@ bool SegmentSet::try_restore_first_header(const Segment& segment, LogPosition du
   } else {
     return true;  // The header was already corrupt at startup, so its content is unknown.
   }
-  log_message(LogLevel::kWarning, "rewrote the first header of {}/{}, which another process had changed",
+  log_message(LogLevel::kWarning, "rewrote the first header of {}/{}, which another process or the device had changed",
               disk_.get_path(), segment.name);
   return true;
 }

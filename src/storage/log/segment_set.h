@@ -48,6 +48,9 @@ class FirstHeaderLock {
 // Any thread may call the const methods. Only read_sequence and try_restore_first_header block or allocate.
 class SegmentSet {
  public:
+  // kDuplicate: the file has the sequence of another segment, and the log does not need its own.
+  enum class HeaderFault : std::uint8_t { kCorrupt, kDuplicate };
+
   SegmentSet(Disk& disk, const DirectoryIdentity& identity, std::size_t segment_count);
 
   // Opens the existing files and reads their first headers. Writes nothing.
@@ -84,10 +87,11 @@ class SegmentSet {
   // Returns the sequence that load_headers would take from the file, which is kNoSequence for a free one. Returns
   // nullopt if the file has no intact header before `end_offset`.
   [[nodiscard]] std::optional<std::uint64_t> read_sequence(const Segment& segment, std::uint64_t end_offset) const;
-  // Durably rewrites the first header of `segment` if it is corrupt, because a start without a marker could take that
+  // Durably rewrites the first header of `segment` if it has `fault`, because a start could take that
   // file for the continuation of the log. Returns false if the caller must retry, since the log writer is allocating a
   // segment or writing that header.
-  [[nodiscard]] bool try_restore_first_header(const Segment& segment, LogPosition durable_position) const;
+  [[nodiscard]] bool try_restore_first_header(const Segment& segment, LogPosition durable_position,
+                                              HeaderFault fault) const;
   [[nodiscard]] FirstHeaderLock& get_first_header_lock() const { return first_header_lock_; }
 
  private:

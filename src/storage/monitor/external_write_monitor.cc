@@ -115,26 +115,19 @@ std::string ExternalWriteMonitor::find_corrupt_file(const std::function<DurableE
     file.is_written = true;
     return true;
   };
-  const auto check_metadata = [&] {
-    const MetadataState state = read_metadata_state(get_extent().metadata_sequence);
-    if (state == MetadataState::kCorruptRecord) has_corrupt_record_ = true;
-    return state == MetadataState::kIntact;
-  };
-  if (is_corrupt(metadata_state_, check_metadata)) {
+  if (is_corrupt(metadata_state_, [&] { return check_metadata(get_extent()); })) {
     return fmt::format("{}/{}", log_disk_.get_path(), kMetadataFileName);
   }
   for (std::size_t number = 0; const Segment& segment : segments_->get_segments()) {
     FileState& state = segment_states_[number++];
-    const auto check_segment = [&] {
-      state.is_header_unchecked = true;
-      return is_segment_usable(segment, get_extent);
-    };
-    if (is_corrupt(state, check_segment)) {
+    if (is_corrupt(state, [&] { return check_segment(segment, state, get_extent); })) {
       // Another snapshot of the same index would cover no more.
       if (get_snapshot_index() < get_extent().last_index) snapshots_.request_repair();
       return fmt::format("{}/{}", log_disk_.get_path(), segment.name);
     }
-    if (state.is_header_unchecked) restore_first_header(segment, state, get_extent().end_position);
+    if (state.is_header_unchecked) {
+      restore_first_header(segment, state, get_extent().end_position, SegmentSet::HeaderFault::kCorrupt);
+    }
   }
   for (std::size_t slot = 0; slot < kSnapshotSlotCount; ++slot) {
     if (is_corrupt(snapshot_states_.at(slot), [&] { return snapshots_.verify_file(slot); })) {
@@ -143,6 +136,38 @@ std::string ExternalWriteMonitor::find_corrupt_file(const std::function<DurableE
     }
   }
   return {};
+}
+
+bool ExternalWriteMonitor::check_metadata(const DurableExtent& extent) {
+  MetadataState state = read_metadata_state(extent.metadata_sequence);
+  if (state == MetadataState::kCorruptFirstIdentity || state == MetadataState::kCorruptSecondIdentity) {
+    try {
+      metadata_->write_identity(state == MetadataState::kCorruptFirstIdentity ? 0 : 1);
+    } catch (const DiskFull&) {
+      return false;
+    }
+    log_message(LogLevel::kWarning, "rewrote a corrupt copy of the identity in {}/{}", log_disk_.get_path(),
+                kMetadataFileName);
+    state = read_metadata_state(extent.metadata_sequence);
+  }
+  if (state == MetadataState::kCorruptRecord) has_corrupt_record_ = true;
+  return state == MetadataState::kIntact;
+}
+
+// An unneeded segment is unusable if it has the sequence of a needed one. It is rewritten only if that one is intact.
+bool ExternalWriteMonitor::check_segment(const Segment& segment, FileState& state,
+                                         const std::function<DurableExtent()>& get_extent) const {
+  state.is_header_unchecked = true;
+  if (is_segment_usable(segment, get_extent)) return true;
+  if (is_segment_needed(segment.sequence, get_extent())) return false;
+  const std::size_t segment_size_bytes = segments_->get_segment_size_bytes();
+  const std::uint64_t found_sequence = segments_->read_sequence(segment, segment_size_bytes).value_or(kNoSequence);
+  const Segment* original =
+      found_sequence == kNoSequence ? nullptr : segments_->find_segment(found_sequence * segment_size_bytes);
+  if (original != nullptr && original != &segment && is_segment_usable(*original, get_extent)) {
+    restore_first_header(segment, state, get_extent().end_position, SegmentSet::HeaderFault::kDuplicate);
+  }
+  return is_segment_usable(segment, get_extent);
 }
 
 // A read can be torn by this process's write, so only the second read in find_corrupt_file decides.
@@ -158,16 +183,21 @@ void ExternalWriteMonitor::scrub_files(const std::function<DurableExtent()>& get
   }
   for (std::size_t number = 0; const Segment& segment : segments_->get_segments()) {
     FileState& state = segment_states_[number++];
-    if (!is_segment_needed(segment.sequence, get_extent()) || is_segment_usable(segment, get_extent, pace)) continue;
-    request_check(state, fmt::format("{}/{}", log_disk_.get_path(), segment.name));
+    // Recovery reads the first header of an unneeded segment too.
+    if (is_segment_usable(segment, get_extent, pace)) {
+      state.is_header_unchecked = true;
+    } else {
+      request_check(state, fmt::format("{}/{}", log_disk_.get_path(), segment.name));
+    }
+    if (pace) pace(segments_->get_block_size_bytes());
   }
 }
 
 // The block needs space if another process deallocated it. The segment is usable meanwhile, so the next check retries.
-void ExternalWriteMonitor::restore_first_header(const Segment& segment, FileState& state,
-                                                LogPosition durable_position) const {
+void ExternalWriteMonitor::restore_first_header(const Segment& segment, FileState& state, LogPosition durable_position,
+                                                SegmentSet::HeaderFault fault) const {
   try {
-    state.is_header_unchecked = !segments_->try_restore_first_header(segment, durable_position);
+    state.is_header_unchecked = !segments_->try_restore_first_header(segment, durable_position, fault);
     state.has_logged_full_volume = false;
   } catch (const DiskFull& error) {
     if (std::exchange(state.has_logged_full_volume, true)) return;
@@ -240,21 +270,23 @@ ExternalWriteMonitor::MetadataState ExternalWriteMonitor::read_metadata_state(st
   const Bytes bytes = buffer.read_file(metadata_->get_file(), 0);
   if (bytes.size() < metadata_->get_size_bytes()) return MetadataState::kUnusable;
   const std::uint64_t salt = metadata_->get_identity().salt;
-  bool has_identity = false;
+  std::array<bool, MetadataFile::kCopyCount> has_identity{};
   bool has_both_records = true;
   MetadataRecord newest_record;
   for (const std::uint64_t copy : {0, 1}) {
     const auto identity = decode_record<DirectoryIdentity>(bytes.subspan(copy * get_slot_size_bytes(log_disk_)), 0);
     const auto record = decode_record<MetadataRecord>(bytes.subspan(metadata_->get_record_offset(copy)), salt);
     if (identity && identity->salt != salt) return MetadataState::kUnusable;
-    has_identity = has_identity || identity.has_value();
+    has_identity.at(copy) = identity.has_value();
     has_both_records = has_both_records && record.has_value();
     if (record && record->sequence >= newest_record.sequence) newest_record = *record;
   }
-  if (!has_identity) return MetadataState::kUnusable;
+  if (!has_identity[0] && !has_identity[1]) return MetadataState::kUnusable;
   if (!has_both_records) return MetadataState::kCorruptRecord;
   const bool is_current = newest_record.sequence >= min_sequence && newest_record.write_generation == write_generation_;
-  return is_current ? MetadataState::kIntact : MetadataState::kUnusable;
+  if (!is_current) return MetadataState::kUnusable;
+  if (!has_identity[0]) return MetadataState::kCorruptFirstIdentity;
+  return has_identity[1] ? MetadataState::kIntact : MetadataState::kCorruptSecondIdentity;
 }
 
 }  // namespace flatlog

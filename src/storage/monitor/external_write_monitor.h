@@ -39,8 +39,8 @@ class ExternalWriteMonitor {
 
   // One Task. Reads the files that were written, and returns the path of one from which the next start could not read
   // what it needs, or an empty string. It then requests a snapshot, and reads that file again at the next call.
-  // It restores the first header of a segment that is otherwise usable. `get_extent` must return the current state.
-  // Blocks.
+  // It restores a copy of the identity, and the first header of a segment that is otherwise usable or not needed.
+  // `get_extent` must return the current state. Blocks.
   std::string find_corrupt_file(const std::function<DurableExtent()>& get_extent);
   // Any Task. Reads all files that the next start needs, and leaves the corrupt ones to find_corrupt_file.
   void scrub_files(const std::function<DurableExtent()>& get_extent, const PaceCallback& pace);
@@ -50,19 +50,29 @@ class ExternalWriteMonitor {
   bool take_corrupt_record_event() { return has_corrupt_record_ && has_corrupt_record_.exchange(false); }
 
  private:
-  enum class MetadataState : std::uint8_t { kIntact, kCorruptRecord, kUnusable };
+  enum class MetadataState : std::uint8_t {
+    kIntact,
+    kCorruptFirstIdentity,
+    kCorruptSecondIdentity,
+    kCorruptRecord,
+    kUnusable
+  };
 
   struct FileState {
     std::atomic<bool> is_written = false;
     std::atomic<bool> is_closed = false;
-    bool is_header_unchecked = false;     // Of a segment; for the Task.
-    bool has_logged_full_volume = false;  // Likewise.
+    std::atomic<bool> is_header_unchecked = false;  // Of a segment.
+    bool has_logged_full_volume = false;            // For the Task.
   };
 
   void record_event(FileState& file, FileEvent::Type type);
   void record_segment_event(const FileEvent& event, LogPosition submitted_position);
   void record_snapshot_event(const FileEvent& event);
-  void restore_first_header(const Segment& segment, FileState& state, LogPosition durable_position) const;
+  // These two return whether the file is usable, after the repairs that need no other thread.
+  bool check_metadata(const DurableExtent& extent);
+  bool check_segment(const Segment& segment, FileState& state, const std::function<DurableExtent()>& get_extent) const;
+  void restore_first_header(const Segment& segment, FileState& state, LogPosition durable_position,
+                            SegmentSet::HeaderFault fault) const;
   [[nodiscard]] Index get_snapshot_index() const { return snapshots_.get_newest_info().last_id.index; }
   [[nodiscard]] bool is_segment_usable(const Segment& segment, const std::function<DurableExtent()>& get_extent,
                                        const PaceCallback& pace = {}) const;

@@ -12,7 +12,8 @@ using enum RecoveryState;
 
 struct MemoryRecordStore final : DirectoryRecordStore {
   [[nodiscard]] std::string get_path() const override { return "record"; }
-  [[nodiscard]] std::uint64_t get_directory_hash() const override { return directory_hash; }
+  [[nodiscard]] std::uint64_t get_directory_hash() const override { return directory_hash + filesystem_id; }
+  [[nodiscard]] std::uint64_t get_inode_hash() const override { return directory_hash; }
   [[nodiscard]] std::optional<DirectoryRecord> load_record() const override { return saved_record; }
   void save_record(const DirectoryRecord& record) override {
     if (is_read_only) throw Error("read-only");
@@ -32,6 +33,7 @@ struct MemoryRecordStore final : DirectoryRecordStore {
   bool is_rebuild_record_writable = true;
   std::optional<DirectoryRecord> saved_record;
   std::uint64_t directory_hash = 1;
+  std::uint64_t filesystem_id = 0;
   bool is_read_only = false;
   bool may_miss_volume = false;
 };
@@ -161,11 +163,54 @@ TEST_F(DirectoryCheckTest, RebuildThatCannotBeRecordedWritesNothing) {
 }
 
 TEST_F(DirectoryCheckTest, CopyThatAMoveLeftInAnotherDirectoryIsDamaged) {
+  storage->finish_run();
   const DiskImage original = disk.copy_image();
   store_.directory_hash = 2;
   EXPECT_EQ(reboot_with_image(original), kUnverified);
   store_.directory_hash = 1;
   EXPECT_EQ(reboot_with_image(original), kDamaged);
+}
+
+TEST_F(DirectoryCheckTest, CopyFromDuringTheLastRunIsDamaged) {
+  const DiskImage early_copy = disk.copy_image();
+  commit_batches(1);
+  storage->finish_run();
+  const DiskImage final_copy = disk.copy_image();
+  store_.directory_hash = 2;
+  EXPECT_EQ(reboot_with_image(early_copy), kDamaged);
+  DiskImage slow_copy = final_copy;
+  slow_copy.at("segment-0000") = early_copy.at("segment-0000");
+  EXPECT_EQ(reboot_with_image(slow_copy), kDamaged);
+  EXPECT_EQ(reboot_with_image(final_copy), kUnverified);
+}
+
+TEST_F(DirectoryCheckTest, CopyAfterACrashNeedsTheMarkerOrTheRemovalOfTheRecord) {
+  store_.directory_hash = 2;
+  EXPECT_EQ(inspect_and_start(), kVerified);
+  store_.directory_hash = 3;
+  EXPECT_EQ(reboot_with_image(disk.copy_image()), kDamaged);
+  store_.saved_record.reset();
+  EXPECT_EQ(inspect_and_start(), kUnverified);
+}
+
+TEST_F(DirectoryCheckTest, FilesystemIdCanChangeAtAPowerLoss) {
+  store_.filesystem_id = 10;
+  EXPECT_EQ(reboot_with_image(disk.copy_image()), kUnverified);
+}
+
+TEST_F(DirectoryCheckTest, DirectoryOfVersion04CanMove) {
+  DiskImage image = disk.copy_image();
+  image.erase("metadata.run");
+  store_.directory_hash = 2;
+  EXPECT_EQ(reboot_with_image(image), kUnverified);
+}
+
+TEST_F(DirectoryCheckTest, StopRestoresADeletedSnapshot) {
+  save_snapshot(ring->get_last_id());
+  for (const char* name : {"snapshot-0", "snapshot-1"}) disk.delete_file(name);
+  storage->finish_run();
+  EXPECT_EQ(inspect_and_start(), kVerified);
+  EXPECT_EQ(loaded_snapshot_id.index, 3);
 }
 
 TEST_F(DirectoryCheckTest, RebuildThatMayMissAVolumeWritesNothing) {
@@ -179,6 +224,7 @@ TEST_F(DirectoryCheckTest, RebuildThatMayMissAVolumeWritesNothing) {
     EXPECT_THROW(storage->begin_repair(/*is_new_member=*/false), Error);
     EXPECT_TRUE(disk.copy_image() == image);
   }
+  store_.directory_hash = 1;
   EXPECT_EQ(reboot_with_image(volume), kUnverified);
 }
 
@@ -187,6 +233,7 @@ TEST_F(DirectoryCheckTest, DirectoryCanMoveAfterStartsThatCouldNotSaveTheRecord)
   ASSERT_EQ(inspect_and_start(), kVerified);
   store_.is_read_only = true;
   for (int count = 0; count < 2; ++count) ASSERT_EQ(inspect_and_start(), kVerified);
+  storage->finish_run();
   store_.directory_hash = 2;
   EXPECT_EQ(reboot_with_image(disk.copy_image()), kUnverified);
   EXPECT_EQ(reboot_with_image(early_copy), kDamaged);

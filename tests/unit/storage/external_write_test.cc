@@ -128,7 +128,8 @@ TEST_F(ScrubTest, ReadsOnlyWhatTheNextStartNeeds) {
   save_snapshot(ring->get_last_id());
   corrupt_batch(10);
   EXPECT_EQ(scrub_and_check(count_bytes), "");
-  EXPECT_LT(read_bytes, options.segment_size_bytes);
+  const std::size_t header_bytes = options.segment_count * disk.get_block_size_bytes();
+  EXPECT_LT(read_bytes, options.segment_size_bytes + header_bytes);
 }
 
 TEST_F(ScrubTest, CorruptBatchIsReportedWithoutAnEventUntilASnapshotCoversIt) {
@@ -170,6 +171,41 @@ TEST_F(ScrubTest, CorruptMetadataRecordIsRewrittenFromMemory) {
     EXPECT_EQ(recovered.hard_state.voted_for, 5);
     EXPECT_EQ(recovered.hard_state.clock_lag_ns, 7 * kSecond);
   }
+}
+
+TEST_F(ScrubTest, EitherCorruptIdentityIsRewritten) {
+  for (const std::uint64_t slot : {0, 1}) {
+    disk.flip_bit("metadata", (slot * get_slot_size_bytes(disk)) + sizeof(RecordPrefix));
+    EXPECT_EQ(scrub_and_check(), "");
+  }
+  disk.flip_bit("metadata", sizeof(RecordPrefix) + 1);
+  EXPECT_EQ(start_process(), RecoveryState::kVerified);
+}
+
+TEST_F(ScrubTest, HeaderOfTheCurrentSegmentInACoveredOrFreeOneIsRewritten) {
+  save_snapshot(ring->get_last_id());
+  for (const char* name : {"segment-0000", "segment-0003"}) {
+    copy_first_block("segment-0001", name);
+    ASSERT_TRUE(disk.poll_file_event().has_value());
+    EXPECT_EQ(scrub_and_check(), "");
+    commit_batches(1);
+    EXPECT_EQ(start_process(), RecoveryState::kVerified);
+  }
+}
+
+TEST_F(ScrubTest, CorruptHeaderOfACoveredOrFreeSegmentIsRewritten) {
+  save_snapshot(ring->get_last_id());
+  const DiskImage image = disk.copy_image();
+  for (const char* name : {"segment-0000", "segment-0003"}) disk.flip_bit(name, 0);
+  EXPECT_EQ(scrub_and_check(), "");
+  EXPECT_TRUE(disk.copy_image() == image);
+}
+
+TEST_F(ScrubTest, CheckDuringASaveRequestsNoFurtherSave) {
+  corrupt_batch(10);
+  const std::unique_ptr<SnapshotWriter> writer = write_unpublished_snapshot();
+  EXPECT_THAT(scrub_and_check(), EndsWith("segment-0000"));
+  EXPECT_EQ(get_statistics().corrupt_read_count, 0);
 }
 
 TEST_F(ScrubTest, HardStateThatIsRequestedDuringARewriteStaysPendingUntilItIsWritten) {
@@ -335,15 +371,24 @@ TEST_F(ExternalWriteTest, CoveredCorruptFirstHeaderIsAccepted) {
   EXPECT_EQ(start_process(), RecoveryState::kVerified);
 }
 
-TEST_F(ExternalWriteTest, CopyOfTheCurrentSegmentOntoACoveredOneIsReported) {
+TEST_F(ExternalWriteTest, CopyOfTheCurrentSegmentOntoACoveredOneIsRepairedBeforeTheNextBatch) {
   save_snapshot(ring->get_last_id());
-  copy_first_block("segment-0001", "segment-0000");
-  expect_report_before_next_batch("segment-0000");
+  copy_range(disk.copy_image().at("segment-0001"), "segment-0000", options.segment_size_bytes);
+  EXPECT_FALSE(write_batch());
+  EXPECT_EQ(storage->find_deleted_file(), "");
+  drain_writer();
+  reboot_host(0);
+  EXPECT_EQ(start_process(), RecoveryState::kUnverified);
+  EXPECT_EQ(get_last_index(), 71);
 }
 
-TEST_F(ExternalWriteTest, CopyOfASegmentOntoAFreeOneIsReportedUntilASnapshotCoversIt) {
-  copy_first_block("segment-0000", "segment-0003");
+TEST_F(ExternalWriteTest, CopyOfACorruptSegmentOntoAFreeOneIsKeptUntilASnapshotCoversIt) {
+  copy_first_block("segment-0001", "segment-0003");
+  const BatchLocation location = find_batch(69);
+  disk.flip_bit("segment-0001", location.offset + sizeof(BatchHeader));
+  const std::vector<std::byte> copy = disk.copy_image().at("segment-0003");
   expect_report_before_next_batch("segment-0003");
+  EXPECT_TRUE(disk.copy_image().at("segment-0003") == copy);
   save_snapshot(ring->get_last_id());
   EXPECT_EQ(storage->find_deleted_file(), "");
   EXPECT_EQ(start_process(), RecoveryState::kVerified);
