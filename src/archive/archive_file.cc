@@ -97,7 +97,7 @@ Index read_backup_last_index(std::span<const ArchiveFileName> names) {
 }
 
 FileDescriptor lock_directory(const fs::path& directory) {
-  create_private_directory(directory);
+  create_or_restrict_directory(directory);
   FileDescriptor descriptor = open_directory(directory);
   if (flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0) return descriptor;
   if (errno != EWOULDBLOCK) throw_system_error("cannot lock {}", directory.native());

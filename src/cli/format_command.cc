@@ -7,6 +7,7 @@
 #include "cli/common_options.h"
 #include "cli/data_directory.h"
 #include "provision/directory_location.h"
+#include "provision/directory_record_file.h"
 #include "provision/external_files.h"
 #include "provision/format_replica.h"
 #include "tls/certificates.h"
@@ -18,6 +19,7 @@ struct FormatArguments {
   std::filesystem::path config_path;
   ReplicaId id = 0;
   bool is_joining = false;
+  bool abandons_volume = false;
   bool is_json = false;
 };
 
@@ -32,10 +34,12 @@ void check_cluster_is_new(const Config& config, ReplicaId id) {
   }
 }
 
-void mark_directory(const NodeConfig& node, bool is_json) {
+void mark_directory(const FormatArguments& arguments, const Config& config) {
+  const NodeConfig& node = config.get_node(arguments.id);
   if (node.is_observer) throw_error("node {} is an observer and needs no format; run `flatlog serve`", node.id);
-  save_join_mark(node.data_directory);
-  if (is_json) {
+  if (!arguments.abandons_volume) check_join_location(arguments.config_path, config, node.id);
+  save_join_mark(node.data_directory, arguments.abandons_volume ? JoinMark::kAbandonVolume : JoinMark::kJoin);
+  if (arguments.is_json) {
     print_json({{"replica", node.id}, {"data_directory", node.data_directory}});
   } else {
     fmt::print(stderr, "Replica {} may be built from its peers in {}; run `flatlog serve`.\n", node.id,
@@ -46,7 +50,7 @@ void mark_directory(const NodeConfig& node, bool is_json) {
 void run_format(const FormatArguments& arguments) {
   const Config config = load_checked_config(arguments.config_path);
   const NodeConfig& node = config.get_node(arguments.id);
-  if (arguments.is_joining) return mark_directory(node, arguments.is_json);
+  if (arguments.is_joining) return mark_directory(arguments, config);
   if (node.is_observer || !node.is_founding_member) {
     throw_error("node {} is not a founding member and needs no format; run `flatlog serve`", node.id);
   }
@@ -80,6 +84,10 @@ void add_format_command(CLI::App& app) {
   command->add_flag("--join", arguments->is_joining,
                     "Only confirm that the data directory is on the intended volume, so that `serve` builds the "
                     "replica there from its peers. For a new host or volume; it changes no data");
+  command
+      ->add_flag("--abandon-volume", arguments->abandons_volume,
+                 "With --join: the volume on which the replica last ran will never be mounted at its path again")
+      ->needs("--join");
   add_json_flag(*command, arguments->is_json);
   command->callback([arguments] { run_format(*arguments); });
 }

@@ -198,7 +198,7 @@ std::unique_ptr<Disk> open_linux_disk(const std::filesystem::path& path, const L
   if (!options.is_read_only) {
     check_volume_is_mounted(path);
     check_directory_access(path);
-    create_private_directory(path);
+    create_or_restrict_directory(path);
     if (!options.allow_volatile_storage && is_volatile_storage(path)) {
       throw_error(
           "directory {} is on tmpfs, ramfs, or an overlay that is volatile or in memory, which loses its data at "

@@ -96,7 +96,7 @@ EventStore::EventStore(EventStoreOptions options) : options_(std::move(options))
   if (options_.partition_count > kMaxPartitionCount) {
     throw_error("partition_count={} is above the limit of {}", options_.partition_count, kMaxPartitionCount);
   }
-  create_private_directory(options_.directory);
+  create_or_restrict_directory(options_.directory);
   directory_lock_ = open_directory(options_.directory);
   if (flock(directory_lock_.get(), LOCK_EX | LOCK_NB) != 0) {
     throw_system_error("cannot lock directory {}, which another instance may be using", options_.directory.native());

@@ -5,10 +5,12 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
+#include <sys/stat.h>
 
 #include "base/checksum.h"
 #include "base/logging.h"
 #include "events/ledger_publisher.h"
+#include "os/private_directory.h"
 
 namespace flatlog::history {
 namespace {
@@ -196,6 +198,9 @@ class HistoryIndex::Implementation {
 
   // Returns false if the keys locate the events of an earlier stream.
   [[nodiscard]] bool open_database() {
+    // RocksDB creates files that every user may read.
+    create_private_directory(directory_);
+    chmod(directory_.c_str(), S_IRWXU);  // A filesystem without modes refuses it.
     rocksdb::DB* database = nullptr;
     check_status(rocksdb::DB::Open(make_options(filter_), directory_, &database));
     database_.reset(database);

@@ -4,9 +4,24 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+
+#include "base/logging.h"
 #include "os/mount_table.h"
 
 namespace flatlog {
+namespace {
+
+constexpr mode_t kOtherUsers = S_IRWXG | S_IRWXO;
+
+bool has_shared_entry(const std::filesystem::path& path) {
+  return std::ranges::any_of(std::filesystem::directory_iterator(path), [](const auto& entry) {
+    struct stat status{};
+    return lstat(entry.path().c_str(), &status) == 0 && (status.st_mode & kOtherUsers) != 0;
+  });
+}
+
+}  // namespace
 
 FileDescriptor open_directory(const std::filesystem::path& path) {
   FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -30,6 +45,20 @@ void create_private_directory(const std::filesystem::path& path) {
       throw_system_error("cannot create directory {}", prefix.native());
     }
   }
+}
+
+void create_or_restrict_directory(const std::filesystem::path& path) {
+  create_private_directory(path);
+  const FileDescriptor directory = open_directory(path);
+  struct stat status{};
+  if (fstat(directory.get(), &status) != 0) throw_system_error("cannot read the mode of {}", path.native());
+  if ((status.st_mode & kOtherUsers) == 0) return;
+  const bool is_shared = (status.st_mode & S_ISVTX) != 0 || has_shared_entry(path);
+  if (!is_shared && fchmod(directory.get(), status.st_mode & ALLPERMS & ~kOtherUsers) == 0) return;
+  log_message(
+      LogLevel::kWarning, "directory {} keeps mode {:04o}, which admits other users: {}", path.native(),
+      status.st_mode & ALLPERMS,
+      is_shared ? "it is sticky or has files that admit them; use a directory of its own" : describe_errno(errno));
 }
 
 }  // namespace flatlog

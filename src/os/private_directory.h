@@ -15,4 +15,8 @@ void sync_directory_entries(const std::filesystem::path& path);
 // directory is left unchanged. Throws Error if its volume is not mounted.
 void create_private_directory(const std::filesystem::path& path);
 
+// The same for a directory of data, but it also withdraws the access of other users to an existing one. It logs a
+// warning instead if it may not, or if users share the directory: it has the sticky bit, or an entry that admits them.
+void create_or_restrict_directory(const std::filesystem::path& path);
+
 }  // namespace flatlog

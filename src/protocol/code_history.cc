@@ -32,9 +32,10 @@ void CodeHistory::insert_predecessors(const CodeHistory& order) {
   assign_ids(ids);
 }
 
-void CodeHistory::remove_later_ids(const CodeId& id) {
+void CodeHistory::insert_id(const CodeId& id) {
+  if (contains_id(id)) return;
   std::vector<CodeId> ids(get_ids().begin(), get_ids().end());
-  for (const CodeId& later_id : list_later_ids(id)) std::erase(ids, later_id);
+  ids.insert(std::ranges::find_first_of(ids, list_later_ids(id)), id);
   assign_ids(ids);
 }
 

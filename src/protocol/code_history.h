@@ -31,8 +31,8 @@ class CodeHistory {
   void append_id(const CodeId& id);
   // Inserts each missing id of `order` that precedes a listed one there, so that a return to it counts as a rollback.
   void insert_predecessors(const CodeHistory& order);
-  // Removes those of list_later_ids.
-  void remove_later_ids(const CodeId& id);
+  // Inserts `id` before the ids of list_later_ids, or at the end. Does nothing if `id` is listed.
+  void insert_id(const CodeId& id);
 
   [[nodiscard]] std::span<const CodeId> get_ids() const;
   [[nodiscard]] bool contains_id(const CodeId& id) const;

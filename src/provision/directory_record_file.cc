@@ -12,8 +12,17 @@
 namespace flatlog {
 namespace {
 
-// Version 0.3 reads and writes only the first record.
-using RecordBytes = std::array<std::byte, sizeof(DirectoryRecord) + sizeof(LocationRecord)>;
+// Version 0.3 reads and writes only the first record, and version 0.4 the first two.
+constexpr std::size_t kPathRecordOffset = sizeof(DirectoryRecord) + sizeof(LocationRecord);
+using RecordBytes = std::array<std::byte, kPathRecordOffset + sizeof(PathRecord)>;
+
+SavedLocations load_locations(const std::filesystem::path& path) {
+  RecordBytes bytes{};
+  read_file_prefix(path, bytes);
+  return {path, decode_record<DirectoryRecord>(bytes, 0),
+          decode_record<LocationRecord>(Bytes(bytes).subspan(sizeof(DirectoryRecord)), 0),
+          decode_record<PathRecord>(Bytes(bytes).subspan(kPathRecordOffset), 0)};
+}
 
 class DirectoryRecordFile final : public DirectoryRecordStore {
  public:
@@ -36,15 +45,18 @@ class DirectoryRecordFile final : public DirectoryRecordStore {
     encode_record(encoded_record, 0, bytes);
     LocationRecord location_record = location_.get_record();
     encode_record(location_record, 0, MutableBytes(bytes).subspan(sizeof(DirectoryRecord)));
+    PathRecord path_record = location_.get_path_record();
+    encode_record(path_record, 0, MutableBytes(bytes).subspan(kPathRecordOffset));
     save_bytes(bytes);
     location_.remove_join_mark();
   }
 
   void check_rebuild_location(bool is_new_member) const override {
-    RecordBytes bytes{};
-    read_file_prefix(path_, bytes);
-    location_.check_rebuild(decode_record<LocationRecord>(Bytes(bytes).subspan(sizeof(DirectoryRecord)), 0), path_,
-                            is_new_member);
+    location_.check_rebuild(load_locations(path_), is_new_member);
+  }
+
+  void check_snapshot_location(bool has_snapshot_file, bool is_new_member) const override {
+    location_.check_snapshot_repair(load_locations(path_), has_snapshot_file, is_new_member);
   }
 
   [[nodiscard]] std::string get_rebuild_path() const override { return rebuild_files_.get_pattern(); }
@@ -93,6 +105,11 @@ std::unique_ptr<DirectoryRecordStore> open_directory_record_file(
   return std::make_unique<DirectoryRecordFile>(ExternalFiles(config_path, config.cluster_id, id).directory_record,
                                                RebuildRecordFiles(rebuild_record_directory, config, node),
                                                DirectoryLocation(config_path, config, node));
+}
+
+void check_join_location(const std::filesystem::path& config_path, const Config& config, ReplicaId id) {
+  DirectoryLocation(config_path, config, config.get_node(id))
+      .check_join(load_locations(ExternalFiles(config_path, config.cluster_id, id).directory_record));
 }
 
 }  // namespace flatlog

@@ -173,7 +173,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
 
   populate_code_pages();
   populate_writable_pages();
-  auto runtime = std::make_unique<const ThreadRuntime>(config, cpu_map, layout, replica, clock, statistics);
+  const ThreadRuntime runtime(config, cpu_map, layout, replica, clock, statistics);
   lock_program_memory();
   for (Nanoseconds next_host_status_ns = 0; !replica.is_ready_to_exit();) {
     if (clock.get_monotonic_ns() >= next_host_status_ns) {
@@ -185,8 +185,6 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
     records.save_changes(published->membership_record.load(), clock.get_monotonic_ns());
   }
   log_message(LogLevel::kInfo, "replica {} exits", id);
-  runtime.reset();
-  replica.finish_run();
 }
 
 }  // namespace flatlog

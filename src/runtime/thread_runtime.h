@@ -16,8 +16,9 @@ namespace flatlog {
 // exception on one of them ends the process with exit status 1.
 class ThreadRuntime {
  public:
-  ThreadRuntime(const Config& config, const CpuMap& cpu_map, const ThreadLayout& layout, const Replica& replica,
+  ThreadRuntime(const Config& config, const CpuMap& cpu_map, const ThreadLayout& layout, Replica& replica,
                 LinuxClock& clock, ProcessStatistics& statistics);
+  // Also calls Replica::finish_run.
   ~ThreadRuntime();
   ThreadRuntime(const ThreadRuntime&) = delete;
   ThreadRuntime& operator=(const ThreadRuntime&) = delete;
@@ -39,7 +40,7 @@ class ThreadRuntime {
   const Config& config_;
   const CpuMap& cpu_map_;
   const ThreadLayout layout_;
-  const Replica& replica_;
+  Replica& replica_;
   LinuxClock& clock_;
   ProcessStatistics& statistics_;
   std::deque<SharedAgent> shared_agents_;

@@ -97,6 +97,9 @@ class DirectoryStorage final : public Storage {
     check_directory_path(devices_.snapshot_disk);
     DirectoryRecordStore* record_store = replaces_directory_ ? devices_.directory_record_store : nullptr;
     if (record_store != nullptr) record_store->check_rebuild_location(is_new_member);
+    if (devices_.directory_record_store != nullptr) {
+      devices_.directory_record_store->check_snapshot_location(snapshots_.has_any_file(), is_new_member);
+    }
     MetadataFile& metadata = directory_->metadata;
     if (metadata.has_file()) {
       // The flag is durable before the repair removes the evidence.

@@ -134,6 +134,7 @@ TEST_F(UnmountedVolumeTest, ReplicaIsRebuiltBelowItOnlyAfterTheMark) {
   cluster_.deposit_amount(1, 100);
   reboot_without_volume(1);
   const ClusterId cluster_id = load_config(cluster_.get_config_path()).cluster_id;
+  EXPECT_THAT(cluster_.run_command({"format", "--join", "--replica", "1"}), FailsWith("--abandon-volume"));
   for (const char* reason : {"another volume", "does not show where"}) {
     EXPECT_THAT(run_flatlog({"serve", "--config", cluster_.get_config_path(), "--replica", "1"}), FailsWith(reason));
     EXPECT_TRUE(std::filesystem::is_empty(get_path("mount", 1) / "data"));
@@ -143,6 +144,31 @@ TEST_F(UnmountedVolumeTest, ReplicaIsRebuiltBelowItOnlyAfterTheMark) {
   cluster_.get_nodes().start_node(1);
   cluster_.wait_for_convergence();
   EXPECT_FALSE(std::filesystem::exists(get_path("mount", 1) / "data/metadata.join"));
+}
+
+TEST_F(UnmountedVolumeTest, ReplicaIsRebuiltBelowAnAbandonedVolume) {
+  reboot_without_volume(1);
+  ASSERT_THAT(cluster_.run_command({"format", "--join", "--abandon-volume", "--replica", "1"}), Succeeds());
+  cluster_.get_nodes().start_node(1);
+  cluster_.wait_for_convergence();
+}
+
+TEST_F(UnmountedVolumeTest, OnlyACopyFromAfterACleanStopSurvivesAReboot) {
+  cluster_.deposit_amount(1, 100);
+  for (const ReplicaId id : {1, 2}) {
+    cluster_.get_nodes().signal_node(id, id == 1 ? SIGTERM : SIGKILL);
+    ASSERT_TRUE(cluster_.get_nodes().wait_for_exit(id, 60 * kSecond).has_value());
+    cluster_.reboot_node(id);
+    std::filesystem::copy(get_path("volume", id) / "data", get_path("copy", id));
+    std::filesystem::remove_all(get_path("volume", id) / "data");
+    std::filesystem::rename(get_path("copy", id), get_path("volume", id) / "data");
+  }
+  // Without a leader, the states do not change.
+  cluster_.reboot_node(3);
+  for (const auto& [id, state] : {std::pair<ReplicaId, const char*>{1, "unverified"}, {2, "damaged"}}) {
+    cluster_.get_nodes().start_node(id);
+    wait_until(state, [&] { return cluster_.get_node_status(id).value("recovery_state", Json()) == state; });
+  }
 }
 
 TEST_F(UnmountedVolumeTest, OnlyTheFirstDirectoryOfANewMemberNeedsNoMark) {

@@ -10,8 +10,7 @@ void CodeTracker::load_start_history(const SnapshotStore& store) {
   if (!is_enabled()) return;
   const CodeHistory saved_history = store.load_start_history();
   start_history_ = saved_history;
-  start_history_.remove_later_ids(id_);
-  start_history_.append_id(id_);
+  start_history_.insert_id(id_);
   needs_save_ = start_history_ != saved_history;
 }
 

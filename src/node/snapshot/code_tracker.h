@@ -27,7 +27,8 @@ class CodeTracker {
 
  private:
   CodeId id_;
-  // Ends with id_. It also has the code that saved no snapshot, to which the node may return as well.
+  // Also has the code that saved no snapshot and, after id_, the code that was rolled back. The node may return to
+  // both.
   CodeHistory start_history_;
   bool needs_save_ = false;
 };

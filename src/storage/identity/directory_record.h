@@ -59,6 +59,8 @@ class DirectoryRecordStore {
   [[nodiscard]] virtual std::optional<RebuildRecord> load_rebuild_record() const = 0;
   // Throws Error if the data directory may be below an unmounted volume, so that it must not replace the last one.
   virtual void check_rebuild_location(bool is_new_member) const = 0;
+  // The same for a separate snapshot directory, before any repair.
+  virtual void check_snapshot_location(bool has_snapshot_file, bool is_new_member) const = 0;
   // Precedes save_record.
   virtual void save_rebuilt_salt_hash(std::uint64_t salt_hash) = 0;
 };

@@ -1,5 +1,6 @@
 // Files that lose their paths while a slow save runs.
 #include "simulation/scenarios/scenario.h"
+#include "storage/disk_format.h"
 
 namespace flatlog {
 namespace {
@@ -34,6 +35,15 @@ TEST_F(FilesDuringSaveScenario, DeletedSnapshotsAreCopiedBackAndTheSaveContinues
   start_nodes({1});
   converge_cluster();
   EXPECT_EQ(get_status(1).snapshot_index, snapshot_index);
+}
+
+TEST_F(FilesDuringSaveScenario, CorruptLogEndsThePausesOfTheSave) {
+  const std::uint64_t snapshot_count = get_status(1).snapshot_count;
+  get_disk().flip_bit("segment-0000", sizeof(BatchHeader));
+  get_disk().add_file_event({FileEvent::Type::kExternalWrite, "segment-0000"});
+  advance_time(4 * kSecond);
+  EXPECT_EQ(get_status(1).snapshot_count, snapshot_count + 1);
+  EXPECT_EQ(get_node(1).get_details().has_deleted_file, 0);
 }
 
 TEST_F(FilesDuringSaveScenario, RenameIsReportedAndEndsWhenItIsUndone) {

@@ -60,6 +60,17 @@ TEST_F(RollbackScenario, OnlyReplicaRevertsToItsPreviousSnapshot) {
   EXPECT_EQ(read_total(), 900);
 }
 
+TEST_F(RollbackScenario, ExecutableThatWasItselfRolledBackIsRecognized) {
+  start_embedded_cluster(1);
+  for (const PaymentBuild& build : {kCorrect, kVersion1, kChanged}) {
+    restart_node(1, build);
+    save_snapshots();
+  }
+  restart_node(1, kCorrect);
+  EXPECT_EQ(read_total(), 800);
+  EXPECT_FALSE(has_warning(1));
+}
+
 TEST_F(RollbackScenario, DownloadsASnapshotAtTheSameIndex) {
   start_upgraded_cluster();
   restart_node(1, kChanged);

@@ -36,8 +36,12 @@ TEST(CodeHistoryTest, PredecessorsAreInsertedOnlyBeforeAListedId) {
   CodeHistory history = make_history({kUnknownCodeId, kSecondId});
   history.insert_predecessors(make_history({kFirst, kSecondId, kThird}));
   EXPECT_EQ(history, make_history({kUnknownCodeId, kFirst, kSecondId}));
-  history.remove_later_ids(kFirst);
-  EXPECT_EQ(history, make_history({kUnknownCodeId, kFirst}));
+}
+
+TEST(CodeHistoryTest, IdIsInsertedBeforeTheIdsThatItRollsBack) {
+  CodeHistory history = make_history({kFirst, kSecondId});
+  for (const CodeId& id : {kFirst, kFirstWithOtherLibrary, kThird}) history.insert_id(id);
+  EXPECT_EQ(history, make_history({kFirst, kFirstWithOtherLibrary, kSecondId, kThird}));
 }
 
 TEST(CodeHistoryTest, FullHistoryKeepsTheNewestIds) {

@@ -20,7 +20,7 @@ class DirectoryRecordFileTest : public testing::Test {
       NodeConfig& node = config_.nodes.emplace_back();
       node.id = id;
       node.address = make_address(fmt::format("log-{}", id), 7400);
-      node.data_directory = data_directory_;
+      node.data_directory = node.snapshot_directory = data_directory_;
     }
     fs::create_directory(mount_point_);
   }
@@ -106,16 +106,67 @@ TEST_F(DirectoryRecordFileTest, MarkAllowsOneRebuild) {
 
 TEST_F(DirectoryRecordFileTest, MarkThatAVolumeCoveredDuringAStartAllowsNoRebuild) {
   run_in_mount_namespace([&] {
-    save_join_mark(data_directory_);
+    save_join_mark(data_directory_, JoinMark::kAbandonVolume);
     fs::last_write_time(data_directory_ / "metadata.join", fs::file_time_type::clock::now() - std::chrono::minutes(1));
     mount_new_volume(data_directory_);
     open_store()->save_record({});
     unmount_directory(data_directory_);
     EXPECT_FALSE(is_rebuild_allowed());
-    save_join_mark(data_directory_);
+    save_join_mark(data_directory_, JoinMark::kAbandonVolume);
     EXPECT_TRUE(is_rebuild_allowed());
     // The clock has stepped back since the start.
     fs::last_write_time(get_record_path(), fs::file_time_type::clock::now() + std::chrono::hours(1));
+    EXPECT_TRUE(is_rebuild_allowed());
+  });
+}
+
+TEST_F(DirectoryRecordFileTest, JoinBelowTheRecordedVolumeMustAbandonIt) {
+  run_in_mount_namespace([&] {
+    mount_new_volume(mount_point_);
+    open_store()->save_record({});
+    EXPECT_NO_THROW(check_join_location(config_path_, config_, 1));
+    unmount_directory(mount_point_);
+    EXPECT_THROW(check_join_location(config_path_, config_, 1), Error);
+    save_join_mark(data_directory_);
+    EXPECT_FALSE(is_rebuild_allowed());
+    save_join_mark(data_directory_, JoinMark::kAbandonVolume);
+    EXPECT_TRUE(is_rebuild_allowed());
+  });
+}
+
+TEST_F(DirectoryRecordFileTest, SnapshotsAreRepairedOnANewDiskButNotBelowItsMountPoint) {
+  const fs::path mount_point = directory_.get_path() / "snapshot-volume";
+  fs::create_directory(mount_point);
+  config_.nodes[0].snapshot_directory = mount_point / "snapshots";
+  const auto check_location = [&](bool has_file) { open_store()->check_snapshot_location(has_file, false); };
+  run_in_mount_namespace([&] {
+    mount_new_volume(mount_point);
+    EXPECT_THROW(check_location(false), Error);
+    EXPECT_NO_THROW(check_location(true));
+    open_store()->save_record({});
+    unmount_directory(mount_point);
+    for (const bool has_file : {false, true}) EXPECT_THROW(check_location(has_file), Error);
+    EXPECT_THROW(check_join_location(config_path_, config_, 1), Error);
+    mount_new_volume(mount_point);
+    EXPECT_NO_THROW(check_location(false));
+    unmount_directory(mount_point);
+    save_join_mark(data_directory_, JoinMark::kAbandonVolume);
+    EXPECT_NO_THROW(check_location(false));
+  });
+}
+
+TEST_F(DirectoryRecordFileTest, MountPointOfVersion03AllowsARebuildUnlessItIsABindMount) {
+  const fs::path source = directory_.get_path() / "source";
+  fs::create_directory(source);
+  run_in_mount_namespace([&] {
+    open_store()->save_record({.directory_hash = compute_text_checksum(fs::canonical(mount_point_))});
+    fs::resize_file(get_record_path(), sizeof(DirectoryRecord));
+    EXPECT_FALSE(is_rebuild_allowed());
+    bind_directory(mount_point_, mount_point_);
+    EXPECT_FALSE(is_rebuild_allowed());
+    bind_directory(source, mount_point_);
+    EXPECT_FALSE(is_rebuild_allowed());
+    mount_new_volume(mount_point_);
     EXPECT_TRUE(is_rebuild_allowed());
   });
 }

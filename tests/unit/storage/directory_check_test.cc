@@ -24,6 +24,9 @@ struct MemoryRecordStore final : DirectoryRecordStore {
   void check_rebuild_location(bool /*is_new_member*/) const override {
     if (may_miss_volume) throw Error("missing volume");
   }
+  void check_snapshot_location(bool /*has_snapshot_file*/, bool /*is_new_member*/) const override {
+    if (may_miss_snapshot_volume) throw Error("missing snapshot volume");
+  }
   void save_rebuilt_salt_hash(std::uint64_t salt_hash) override {
     if (is_rebuild_record_writable) rebuild_record = {.salt_hash = salt_hash, .id = ++rebuild_count};
   }
@@ -36,6 +39,7 @@ struct MemoryRecordStore final : DirectoryRecordStore {
   std::uint64_t filesystem_id = 0;
   bool is_read_only = false;
   bool may_miss_volume = false;
+  bool may_miss_snapshot_volume = false;
 };
 
 class DirectoryCheckTest : public testing::Test, public StorageHarness {
@@ -276,6 +280,8 @@ TEST_F(DirectoryCheckTest, MissingSnapshotVolumeIsDamageBeforeTheLogWraps) {
   image.erase("snapshot-0");
   image.erase("snapshot-1");
   EXPECT_EQ(reboot_with_image(image), kDamaged);
+  store_.may_miss_snapshot_volume = true;
+  EXPECT_THROW(storage->begin_repair(/*is_new_member=*/false), Error);
   EXPECT_TRUE(disk.copy_image() == image);
 }
 
