@@ -46,6 +46,11 @@ lost the later changes from their state directories too, as by a rollback of the
 new ones, and they exchange no message with a member. Every stored byte and every message is equal, and the first must elect a leader. The same holds for replicas that
 were removed before they ran this version.
 
+**Why clients cannot close that gap.** A review proposed a minimum membership rank in the clients' configuration. It was not built. A client's file can have the new rank only if it is
+edited after the removal, and that edit can as well delete the removed replicas' tables, after which the client never contacts them. A file from before the removal has the old rank, which the
+second leader satisfies. The tables of the new members prove nothing either, since they are added before the change. Short-lived voter certificates only bound the time, and stop a healthy
+cluster when a renewal is missed; a revocation ends the access at once.
+
 **Tests.** `MembershipRecordTest`, `RemovedReplicaScenario.OldDisksThatReachNoMemberElectNoLeader` and
 `MemberWithADiskFromBeforeAChangeHelpsToRecover`, and `RemovedReplicaTest`. Every third random run keeps records. The other runs and scenarios
 keep none, so that the records hide no failure of the other recovery rules.

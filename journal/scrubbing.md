@@ -36,4 +36,10 @@ the rates every 150 ms, for three runs of 60 s. The 32-core host had a load aver
 The probe shows the cost of 256 MiB/s, a few percent at the median for 32, and none for 4, which is the default. The effect on a cluster's
 p99.99 on a quiet host has not been measured.
 
+## What remains
+
+A write through a mapping, by AIO or to the device is still found only by a pass. It leaves the same bytes and the same absence of events as a fault of the device, so only a read can find it, and
+a read before an acknowledgement says nothing about the next moment. Every reader verifies what it reads, so such a write costs a copy and gives no wrong answer. A review proposed 32 MiB/s as the
+default. That shortens the window without closing it, and adds 3 to 11 µs to the median write in the table above, so the default stays and `scrub_mib_per_s` remains the trade-off.
+
 **Tests.** `ScrubTest`, `DiskErrorScenario.ScrubRepairsAllReplicasBeforeTheyRestart`, `OverwrittenFileTest.WriteThroughAMappingThatStaysOpen`.

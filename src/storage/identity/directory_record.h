@@ -61,7 +61,7 @@ class DirectoryRecordStore {
   virtual void check_rebuild_location(bool is_new_member) const = 0;
   // The same for a separate snapshot directory, before any repair.
   virtual void check_snapshot_location(bool has_snapshot_file, bool is_new_member) const = 0;
-  // Precedes save_record.
+  // Follows save_record. Logs a failure.
   virtual void save_rebuilt_salt_hash(std::uint64_t salt_hash) = 0;
 };
 

@@ -8,9 +8,10 @@
 
 namespace flatlog {
 
+// Only the first write can refuse the rebuild, and the replaced directory must then stay valid.
 void RunRecorder::record_rebuild() {
-  devices_.directory_record_store->save_rebuilt_salt_hash(compute_salt_hash(metadata_.get_identity()));
   save_directory_record(0);
+  devices_.directory_record_store->save_rebuilt_salt_hash(compute_salt_hash(metadata_.get_identity()));
 }
 
 void RunRecorder::record_start() {

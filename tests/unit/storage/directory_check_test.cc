@@ -161,9 +161,11 @@ TEST_F(DirectoryCheckTest, CorruptLastHeaderThatTheRunningNodeRepairedIsNoDamage
 TEST_F(DirectoryCheckTest, RebuildThatCannotBeRecordedWritesNothing) {
   store_.is_read_only = true;
   EXPECT_EQ(inspect_and_start(), kVerified);
+  const DiskImage volume = disk.copy_image();
   ASSERT_EQ(reboot_with_image({}), kDamaged);
   EXPECT_THROW(storage->begin_repair(/*is_new_member=*/false), Error);
   EXPECT_TRUE(disk.list_files().empty());
+  EXPECT_EQ(reboot_with_image(volume), kUnverified);
 }
 
 TEST_F(DirectoryCheckTest, CopyThatAMoveLeftInAnotherDirectoryIsDamaged) {

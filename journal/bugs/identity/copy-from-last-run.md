@@ -1,0 +1,17 @@
+# A copy from the last run passed for the current directory
+
+**Found by.** An independent model tester of disk faults, on 0.4.0.
+
+**Symptom.** Three directories were copied while their replicas ran, and restored as new directories after a reboot. All started undamaged, and answered a balance of 100 instead of 200.
+
+**Cause.** Another directory was accepted if it had the recorded write generation, which changes only at a start.
+
+**Fix.** `metadata.run` names the directory in which the run takes place, and a clean stop adds the final marker. Without a current marker, another directory is accepted only if it has
+that final marker and reaches its positions. The comparison leaves out the filesystem's id, because XFS can change it at a power loss of all hosts.
+
+Recording the log position periodically was rejected. It leaves a window as long as the period, and adds a sync on a disk that may hold the log. The proof is in the data directory, so that
+it also works with a read-only state directory.
+
+**Cost.** A directory that is copied or renamed after a crash and a reboot starts damaged, because nothing tells it from an earlier copy. Its peers rebuild it, or the operator deletes the directory record. A directory that last ran 0.4.0 has the old rule. A start and a stop each sync one more small file, which was not measurable: a stop took 30 to 55 ms (0.4.0: 39 to 50).
+
+**Tests.** `DirectoryCheckTest.CopyFromDuringTheLastRunIsDamaged`, `CopyAfterACrashNeedsTheMarkerOrTheRemovalOfTheRecord`, `FilesystemIdCanChangeAtAPowerLoss`, `UnmountedVolumeTest.OnlyACopyFromAfterACleanStopSurvivesAReboot`.
