@@ -1,5 +1,6 @@
 import flatlog.CardOperation;
 import flatlog.CardRequest;
+import flatlog.CardResult;
 import flatlog.ClientOptions;
 import flatlog.Completion;
 import flatlog.EventLoop;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -26,7 +28,7 @@ public final class Gateway {
   private static final long POLL_TIMEOUT_NANOS = 100_000_000;
   private static final long BACKOFF_MILLIS = 2;
   private static final Map<CardOperation, String> KEY_PREFIXES =
-      Map.of(CardOperation.HOLD, "card_hold ", CardOperation.POST, "post ", CardOperation.ADJUST, "adjust ",
+      Map.of(CardOperation.HOLD, "card_hold ", CardOperation.POST, "post ",
           CardOperation.GET_OUTCOME, "card_hold ");
 
   private static final class Payment {
@@ -38,6 +40,7 @@ public final class Gateway {
     int currency;
     CardOperation nextOperation = CardOperation.HOLD;
     ResultCode code; // Of the hold if that was declined, and otherwise of the post.
+    boolean hasOpenHold;
   }
 
   private final List<Payment> payments; // A request's token is the index of its payment.
@@ -50,9 +53,19 @@ public final class Gateway {
   private Gateway(List<Payment> payments, EventLoop loop) {
     this.payments = payments;
     this.loop = loop;
-    while (unfinishedCount < payments.size()) {
-      ready.addLast(unfinishedCount++);
+    // Requests can overtake each other, so the ledger cannot tell which of two conflicting lines is the earlier.
+    Map<String, List<Long>> firstFields = new HashMap<>();
+    for (int index = 0; index < payments.size(); index++) {
+      Payment payment = payments.get(index);
+      List<Long> fields = List.of(payment.accountId, payment.merchantId, payment.amount, (long) payment.currency);
+      if (payment.nextOperation == CardOperation.HOLD
+          && !firstFields.computeIfAbsent(payment.key + " " + payment.timeSeconds, key -> fields).equals(fields)) {
+        payment.code = ResultCode.ID_CONFLICT;
+      } else {
+        ready.addLast(index);
+      }
     }
+    unfinishedCount = ready.size();
   }
 
   public static void main(String[] arguments) throws Exception {
@@ -78,6 +91,11 @@ public final class Gateway {
     }
     hasPartialLine |= payments.removeIf(payment -> payment.nextOperation == CardOperation.GET_OUTCOME);
     printOutcomes(payments);
+    for (Payment payment : payments) {
+      if (payment.hasOpenHold) {
+        throw new IOException("the ledger refused to release the hold of payment " + payment.key + "; run again");
+      }
+    }
     if (payments.stream().anyMatch(payment -> payment.code == ResultCode.ID_CONFLICT)) {
       throw new IOException("a payment differs from an earlier one with its KEY and TIME, which may be charged");
     }
@@ -141,12 +159,19 @@ public final class Gateway {
 
   /** Each message of a payment has its own id, which every gateway derives alike. */
   private void encodeNextRequest(Payment payment) {
-    request.reset(payment.nextOperation)
-        .setId(LedgerId.derive(KEY_PREFIXES.get(payment.nextOperation) + payment.key))
-        .setOriginTimeSeconds(payment.timeSeconds);
+    // The ledger compares a repeat's hold id, and so the merchant too.
+    String holdKey = payment.key + " " + payment.timeSeconds + " " + payment.merchantId;
+    request.reset(payment.nextOperation);
+    if (payment.nextOperation == CardOperation.ADJUST) {
+      // A second release changes nothing, so it has the present time, which is never too old.
+      request.setId(LedgerId.derive("adjust " + holdKey)).setOriginTimeSeconds(System.currentTimeMillis() / 1000);
+    } else {
+      request.setId(LedgerId.derive(KEY_PREFIXES.get(payment.nextOperation) + payment.key))
+          .setOriginTimeSeconds(payment.timeSeconds);
+    }
     if (payment.nextOperation != CardOperation.GET_OUTCOME) {
       request.setAccountId(payment.accountId)
-          .setHoldId(LedgerId.derive(payment.key))
+          .setHoldId(LedgerId.derive(holdKey))
           .setAmount(payment.nextOperation == CardOperation.ADJUST ? 0 : payment.amount)
           .setCurrency(payment.currency);
     }
@@ -175,7 +200,7 @@ public final class Gateway {
       throw new IllegalStateException(completion.toString());
     }
     // The ledger recognizes the id, so even an unknown outcome is safe to repeat.
-    if (completion.getStatus() != Status.OK || advancePayment(payments.get(index), ResultCode.of(completion))) {
+    if (completion.getStatus() != Status.OK || advancePayment(payments.get(index), completion)) {
       ready.addFirst(index);
     } else {
       unfinishedCount--;
@@ -183,25 +208,22 @@ public final class Gateway {
   }
 
   /** Returns whether the payment has another message. A repeat has the original's code, so it takes the same steps. */
-  private static boolean advancePayment(Payment payment, ResultCode code) {
-    if (payment.nextOperation == CardOperation.ADJUST) {
-      return false;
-    }
+  private static boolean advancePayment(Payment payment, Completion completion) {
+    ResultCode code = ResultCode.of(completion);
     if (payment.nextOperation == CardOperation.GET_OUTCOME) {
       if (code == ResultCode.OK) {
         payment.nextOperation = CardOperation.HOLD;
       }
       return code == ResultCode.OK;
     }
+    // After a conflict, the hold belongs to another payment.
+    payment.hasOpenHold = CardResult.decode(completion.getResult()).holdRemaining() != 0 && code != ResultCode.ID_CONFLICT;
+    if (payment.nextOperation == CardOperation.ADJUST) {
+      return false;
+    }
     payment.code = code;
-    if (code == ResultCode.ID_CONFLICT) {
-      return false; // The hold belongs to another payment.
-    }
-    if (payment.nextOperation == CardOperation.HOLD) {
-      payment.nextOperation = CardOperation.POST;
-      return code == ResultCode.OK;
-    }
-    payment.nextOperation = CardOperation.ADJUST; // It releases the hold of a declined post.
-    return code != ResultCode.OK;
+    boolean needsPost = payment.nextOperation == CardOperation.HOLD && code == ResultCode.OK;
+    payment.nextOperation = needsPost ? CardOperation.POST : CardOperation.ADJUST;
+    return needsPost || payment.hasOpenHold;
   }
 }

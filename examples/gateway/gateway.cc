@@ -5,10 +5,11 @@
 
 #include <algorithm>
 #include <chrono>
+#include <ctime>
 #include <deque>
 #include <fstream>
 #include <iostream>
-#include <numeric>
+#include <map>
 #include <regex>
 #include <thread>
 #include <vector>
@@ -30,6 +31,7 @@ struct Payment {
   ledger::Currency currency = 0;
   card::Operation next_operation = card::Operation::kHold;
   ledger::ResultCode code = ledger::ResultCode::kOk;  // Of the hold if that was declined, and otherwise of the post.
+  bool has_open_hold = false;
 };
 
 struct PaymentFile {
@@ -68,16 +70,24 @@ card::Request make_next_request(const Payment& payment) {
             .id = card::derive_id("card_hold " + payment.key),
             .origin_time_s = payment.time_s};
   }
+  // The ledger compares a repeat's hold id, and so the merchant too.
+  const std::string hold_key =
+      payment.key + ' ' + std::to_string(payment.time_s) + ' ' + std::to_string(payment.merchant_id);
   card::Request request{.operation = payment.next_operation,
                         .id = card::derive_id(get_name(payment.next_operation) + (" " + payment.key)),
                         .origin_time_s = payment.time_s,
                         .account_id = payment.account_id,
-                        .hold_id = card::derive_id(payment.key),
-                        .amount = payment.next_operation == card::Operation::kAdjust ? 0 : payment.amount,
+                        .hold_id = card::derive_id(hold_key),
+                        .amount = payment.amount,
                         .currency = payment.currency};
   if (payment.next_operation == card::Operation::kPost) {
     request.flags = card::kFinal;
     request.counterparty_id = payment.merchant_id;
+  } else if (payment.next_operation == card::Operation::kAdjust) {
+    // A second release changes nothing, so it has the present time, which is never too old.
+    request.id = card::derive_id("adjust " + hold_key);
+    request.origin_time_s = static_cast<std::uint32_t>(std::time(nullptr));
+    request.amount = 0;
   }
   return request;
 }
@@ -85,9 +95,21 @@ card::Request make_next_request(const Payment& payment) {
 // A request's token is the index of its payment.
 class Gateway {
  public:
-  Gateway(const std::string& config_path, std::vector<Payment>& payments)
-      : payments_(payments), client_(config_path), ready_(payments.size()), unfinished_count_(payments.size()) {
-    std::iota(ready_.begin(), ready_.end(), 0);
+  Gateway(const std::string& config_path, std::vector<Payment>& payments) : payments_(payments), client_(config_path) {
+    // Requests can overtake each other, so the ledger cannot tell which of two conflicting lines is the earlier.
+    std::map<std::pair<std::string, std::uint32_t>, card::Request> first_holds;
+    for (std::size_t index = 0; index < payments.size(); ++index) {
+      Payment& payment = payments[index];
+      if (payment.next_operation == card::Operation::kHold) {
+        const card::Request hold = make_next_request(payment);
+        if (first_holds.try_emplace({payment.key, payment.time_s}, hold).first->second != hold) {
+          payment.code = ledger::ResultCode::kIdConflict;
+          continue;
+        }
+      }
+      ready_.push_back(index);
+    }
+    unfinished_count_ = ready_.size();
   }
 
   void charge_payments() {
@@ -143,21 +165,19 @@ class Gateway {
 
   // Returns whether the payment has another message. A repeat has the original's code, so it takes the same steps.
   static bool advance_payment(Payment& payment, const flatlog::Completion& completion) {
-    if (payment.next_operation == card::Operation::kAdjust) return false;
     if (payment.next_operation == card::Operation::kGetOutcome) {
       const auto outcome = card::decode_result<card::OutcomeResult>(completion.get_result()).value();
       if (outcome.code == ledger::ResultCode::kOk) payment.next_operation = card::Operation::kHold;
       return outcome.code == ledger::ResultCode::kOk;
     }
-    payment.code = card::decode_result(completion.get_result()).value().code;
-    if (payment.code == ledger::ResultCode::kIdConflict) return false;  // The hold belongs to another payment.
-    const bool is_approved = payment.code == ledger::ResultCode::kOk;
-    if (payment.next_operation == card::Operation::kHold) {
-      payment.next_operation = card::Operation::kPost;
-      return is_approved;
-    }
-    payment.next_operation = card::Operation::kAdjust;  // It releases the hold of a declined post.
-    return !is_approved;
+    const card::Result result = card::decode_result(completion.get_result()).value();
+    // After a conflict, the hold belongs to another payment.
+    payment.has_open_hold = result.hold_remaining != 0 && result.code != ledger::ResultCode::kIdConflict;
+    if (payment.next_operation == card::Operation::kAdjust) return false;
+    payment.code = result.code;
+    const bool needs_post = payment.next_operation == card::Operation::kHold && result.code == ledger::ResultCode::kOk;
+    payment.next_operation = needs_post ? card::Operation::kPost : card::Operation::kAdjust;
+    return needs_post || payment.has_open_hold;
   }
 
   std::vector<Payment>& payments_;
@@ -165,7 +185,7 @@ class Gateway {
   std::unique_ptr<flatlog::EventLoop> loop_ = client_.create_event_loop();
   flatlog::SessionHandle session_ = loop_->open_session();
   std::deque<std::size_t> ready_;  // Payments whose next message is not in flight.
-  std::size_t unfinished_count_;
+  std::size_t unfinished_count_ = 0;
 };
 
 void print_outcome(const Payment& payment) {
@@ -188,6 +208,9 @@ int main(int argument_count, char** arguments) {
     }
     for (const Payment& payment : payments) print_outcome(payment);
     if (!std::cout.flush()) throw std::runtime_error("cannot write to standard output");
+    if (const auto open = std::ranges::find_if(payments, &Payment::has_open_hold); open != payments.end()) {
+      throw std::runtime_error("the ledger refused to release the hold of payment " + open->key + "; run again");
+    }
     if (std::ranges::count(payments, ledger::ResultCode::kIdConflict, &Payment::code) > 0) {
       throw std::runtime_error("a payment differs from an earlier one with its KEY and TIME, which may be charged");
     }

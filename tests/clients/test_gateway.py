@@ -133,6 +133,27 @@ def test_changed_payment_under_the_same_key_is_an_error(run_gateway):
     assert run_gateway("a TIME 2 50 100 840\n") == (0, "a charged ok\n", 107)
 
 
+def test_earlier_of_two_conflicting_lines_is_charged(run_gateway):
+    text = "".join(f"p{index} TIME 2 {merchant_id} 1 840\n" for index in range(50) for merchant_id in (50, 3))
+    expected = "".join(f"p{index} charged ok\np{index} conflict id_conflict\n" for index in range(50))
+    assert run_gateway(text) == (1, expected, 50)
+
+
+def test_hold_of_a_killed_run_binds_the_merchant_and_is_released_when_too_old(gateway_command, start_cluster, tmp_path):
+    cluster, now_s = start_cluster(), int(time.time())
+    with Client(cluster.config_path, timeout_s=TIMEOUT_S) as client:
+        ledger = CardLedger(client)
+        open_accounts(ledger)
+        for key, account_id, time_s in (("a", 2, now_s), ("old", 3, 1)):
+            assert ledger.hold(MessageId(derive_id(f"card_hold {key}"), now_s), account_id=account_id, amount=100,
+                               hold_id=derive_id(f"{key} {time_s} {MERCHANT_ID}"), currency=840)
+        (tmp_path / "payments").write_text(f"a {now_s} 2 4 100 840\nold 1 3 {MERCHANT_ID} 100 840\n")
+        process = subprocess.run([*gateway_command, cluster.config_path, tmp_path / "payments"], capture_output=True,
+                                 text=True, timeout=TIMEOUT_S)
+        assert process.stdout == "a conflict id_conflict\nold unknown id_too_old\n"
+        assert (ledger.get_account(2).held, ledger.get_account(3).held) == (100, 0)
+
+
 def test_line_without_a_newline_gets_its_earlier_outcome(run_gateway):
     text = "a TIME 2 50 100 840\nb TIME 2 50 30 840\n"
     for partial_text in (text[:-1], text[:-5]):
