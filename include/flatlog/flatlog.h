@@ -362,7 +362,8 @@ typedef struct flatlog_card_batch {
 // Returns the id for the network's key of a message or a transaction. It is equal in every language. Thread-safe.
 flatlog_ledger_id flatlog_card_derive_id(const void* key, size_t size_bytes);
 
-// Returns the id of a message with FLATLOG_FLAG_BATCH. Rows start at 1.
+// Returns the id of a message with FLATLOG_FLAG_BATCH. Rows start at 1. Returns 0, which is not a valid id, unless the
+// low 32 bits of `batch_id` are 0, as in a derived id.
 flatlog_ledger_id flatlog_card_make_row_id(flatlog_ledger_id batch_id, uint32_t row_number);
 
 // Returns a static text that says why `request` is not valid, or NULL if it is valid.

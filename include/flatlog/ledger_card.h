@@ -34,11 +34,13 @@ inline constexpr unsigned kDerivedIdZeroBits = 40;
 Id derive_id(Bytes key) noexcept;
 inline Id derive_id(std::string_view key) noexcept { return derive_id(std::as_bytes(std::span(key))); }
 
-// A row's id is the high 96 bits of `batch_id`, followed by the row number, which starts at 1.
-constexpr Id make_row_id(Id batch_id, std::uint32_t row_number) noexcept {
-  return {.low = batch_id.low >> 32 << 32 | row_number, .high = batch_id.high};
-}
+constexpr Id get_batch_id(Id row_id) noexcept { return {.low = row_id.low >> 32 << 32, .high = row_id.high}; }
 constexpr std::uint32_t get_row_number(Id row_id) noexcept { return static_cast<std::uint32_t>(row_id.low); }
+// The row number, which starts at 1, takes the low 32 bits. Returns 0, which is not a valid id, unless those of
+// `batch_id` are 0, as in a result of derive_id.
+constexpr Id make_row_id(Id batch_id, std::uint32_t row_number) noexcept {
+  return get_row_number(batch_id) == 0 ? Id{.low = batch_id.low | row_number, .high = batch_id.high} : Id{};
+}
 
 // The values continue those of ledger::Operation. The Request fields that are not listed must be 0.
 enum class Operation : std::uint8_t {

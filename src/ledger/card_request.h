@@ -24,7 +24,7 @@ constexpr const char* find_message_error(const EncodedRequest& request) {
   if (has_flags(kForce | kPartial)) return "flags has both force and partial";
   if (!has_flags(kBatch)) return request.id == Id{} ? "id is 0" : nullptr;
   if (has_flags(kReverse)) return "flags has both reverse and batch";
-  if (make_row_id(request.id, 0) == Id{}) return "the batch id is 0";
+  if (get_batch_id(request.id) == Id{}) return "the batch id is 0, or make_row_id got one whose low 32 bits are not 0";
   return get_row_number(request.id) - 1 >= kMaxRowNumber ? "the row number is not from 1 to 1000000000" : nullptr;
 }
 

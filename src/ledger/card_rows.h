@@ -24,7 +24,7 @@ struct CardKey {
 };
 
 constexpr CardKey make_hold_key(AccountSlot account_slot, Id hold_id) { return {hold_id, account_slot}; }
-constexpr CardKey make_batch_key(Id row_id) { return {make_row_id(row_id, 0), kBatchTag}; }
+constexpr CardKey make_batch_key(Id row_id) { return {get_batch_id(row_id), kBatchTag}; }
 // An outcome has no room for both an id and a fingerprint, so its key has 88 bits of id. Those are all of a derived id.
 // Any other is folded, in a way that keeps two ids apart unless both their low 40 and their high 88 bits differ.
 constexpr CardKey make_outcome_key(std::uint32_t origin_time_s, Id id) {

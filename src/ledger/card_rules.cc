@@ -184,7 +184,8 @@ CardLedger::Decision CardLedger::apply_batch_row(Message& message) {
   if (request.origin_time_s < get_now_s() - kBatchRetentionS) return {.code = kIdTooOld};
   const CardKey key = make_batch_key(request.id);
   const RowAddress address = table_.find_row(key);
-  auto batch = address == kNoRow ? BatchRow{make_row_id(request.id, 1)} : table_.get_row<BatchRow>(address);
+  auto batch =
+      address == kNoRow ? BatchRow{make_row_id(get_batch_id(request.id), 1)} : table_.get_row<BatchRow>(address);
   if (request.id.low < batch.next_row_id.low) return {.code = kRowProcessed, .flags = kIsRepeat};
   if (window_.is_too_new(request.origin_time_s, get_time())) return {.code = kIdTooNew};
   if (request.id.low > batch.next_row_id.low) return {.code = kRowOutOfOrder};

@@ -211,8 +211,7 @@ class CardModel {
     return record == timed_.end() || row->deadline_s < record->deadline_s ? &*row : &*record;
   }
   Timed* find_batch(Id id) {
-    return find_element(timed_,
-                        [&](const Timed& record) { return record.is_batch && record.id == make_row_id(id, 0); });
+    return find_element(timed_, [&](const Timed& record) { return record.is_batch && record.id == get_batch_id(id); });
   }
   Outcome* find_outcome(const Request& request) {
     const auto is_match = [&](const Outcome& outcome) {
@@ -355,7 +354,7 @@ class CardModel {
     if (get_row_number(request.id) > next_row) return {.code = kRowOutOfOrder};
     const Result result = book_message(request, is_new);
     if (result.original_index == 0) return result;
-    if (is_new) timed_.push_back({.is_batch = true, .id = make_row_id(request.id, 0)});
+    if (is_new) timed_.push_back({.is_batch = true, .id = get_batch_id(request.id)});
     Timed& record = *find_batch(request.id);
     const std::uint64_t lifetime_s = version >= 4 ? std::max(request.timeout_s, kBatchRetentionS) : kBatchRetentionS;
     record.deadline_s = std::max(record.deadline_s, round_up_to_s(request.origin_time_s * kSecond, lifetime_s + 1));

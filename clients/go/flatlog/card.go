@@ -15,7 +15,8 @@ func DeriveID(key []byte) ID {
 	return convertID(C.flatlog_card_derive_id(getAddress(key), C.size_t(len(key))))
 }
 
-// RowID returns the id of a row of this batch, for a request with FlagBatch. Rows start at 1.
+// RowID returns the id of a row of this batch, for a request with FlagBatch. Rows start at 1. It returns 0,
+// which is not a valid id, unless the low 32 bits of this id are 0, as in a derived id.
 func (id ID) RowID(rowNumber uint32) ID {
 	return convertID(C.flatlog_card_make_row_id(id.toC(), C.uint32_t(rowNumber)))
 }

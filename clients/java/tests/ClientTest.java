@@ -84,6 +84,7 @@ public final class ClientTest {
     expectEqual(code.wasApplied(Operation.DEPOSIT), true);
     expectEqual(code.wasApplied(Operation.DEPOSIT, true), false);
     expectThrows(IllegalArgumentException.class, () -> ledger.execute(LedgerRequest.hold(NO_ID, 1, 1)));
+    expectThrows(IllegalArgumentException.class, () -> new LedgerId(1, 1).makeRowId(1));
     expectEqual(new LedgerId(-1, 1).toString(), "36893488147419103231");
     LedgerId id = LedgerId.generate();
     expectEqual(ledger.execute(LedgerRequest.hold(id, 1, 30)), createResult(70, 30));

@@ -178,9 +178,11 @@ def derive_id(key: bytes | str) -> int:
 
 
 def make_row_id(batch_id: int, row_number: int) -> int:
-    """Returns the id of a message with `Flag.BATCH`. Rows start at 1."""
+    """Returns the id of a message with `Flag.BATCH`. Rows start at 1, and take the low 32 bits of `batch_id`."""
     check_range("row_number", row_number, 1, _MAX_ROW_NUMBER)
-    return batch_id & ~_ROW_MASK | row_number
+    if batch_id & _ROW_MASK:
+        raise ValueError(f"the low 32 bits of batch_id={batch_id} are not 0; use derive_id")
+    return batch_id | row_number
 
 
 def _check_message(request: Request) -> None:

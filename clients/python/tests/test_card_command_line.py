@@ -297,6 +297,11 @@ def test_message_without_an_id_prints_the_options_of_a_safe_retry(open_ledger):
     assert total["currencies"] == [{"currency": 840, "posted": 9, "external": -9}]
 
 
+def test_batch_id_with_low_bits_is_refused():
+    with pytest.raises(ValueError, match="low 32 bits"):
+        make_row_id(derive_id("file") + 1, 1)
+
+
 def test_set_account_that_skips_a_version_requires_the_version_that_it_read(open_ledger):
     cluster, ledger = open_ledger()
     process = run_ledger(cluster.config_path, "set-account", "--account=1", "--status=frozen", "--version=5")

@@ -57,6 +57,14 @@ TEST(CardTest, DeriveIdIsTheStartOfTheSha256) {
   EXPECT_EQ(derive_id("abc"), (Id{.low = 0xeacf010000000000, .high = 0x2322ae5dde404141}));
 }
 
+TEST(CardTest, BatchIdWithLowBitsGivesNoValidRow) {
+  Request row = make_message(Operation::kPost, 0, 0, 1, kBatch);
+  row.id = make_row_id(derive_id("file"), 7);
+  EXPECT_EQ(std::pair(get_batch_id(row.id), get_row_number(row.id)), std::pair(derive_id("file"), 7U));
+  row.id = make_row_id({20270110001}, 7);
+  EXPECT_THAT(get_request_error(row), HasSubstr("low 32 bits"));
+}
+
 TEST(CardTest, RequestHasTheDocumentedLayout) {
   const Request post{.operation = Operation::kPost,
                      .flags = kForce | kFinal,

@@ -19,9 +19,16 @@ public record LedgerId(long low, long high) {
     return derive(Native.encodeString(key));
   }
 
-  /** Returns the id of a row of this batch, for a request with {@link CardRequest#BATCH}. Rows start at 1. */
+  /**
+   * Returns the id of a row of this batch, for a request with {@link CardRequest#BATCH}. Rows start at 1.
+   *
+   * @throws IllegalArgumentException unless the low 32 bits of this id are 0, as in a derived id
+   */
   public LedgerId makeRowId(int rowNumber) {
-    return new LedgerId(low >>> Integer.SIZE << Integer.SIZE | Integer.toUnsignedLong(rowNumber), high);
+    if ((int) low != 0) {
+      throw new IllegalArgumentException("the low 32 bits of the batch id " + this + " are not 0; use LedgerId.derive");
+    }
+    return new LedgerId(low | Integer.toUnsignedLong(rowNumber), high);
   }
 
   /** Returns a new time-ordered id. Call it once per hold or deposit, and reuse the id in every retry. */
