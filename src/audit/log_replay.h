@@ -56,6 +56,8 @@ class LogReplay {
   [[nodiscard]] Nanoseconds get_up_to_date_time_ns() const {
     return stream_ ? stream_->get_status().up_to_date_time_ns : 0;
   }
+  // Returns the node that serves the entries, or 0.
+  [[nodiscard]] ReplicaId get_source_id() const { return stream_ ? stream_->get_status().source_id : 0; }
 
  private:
   EntryStream open_stream(EntryStreamOptions options);

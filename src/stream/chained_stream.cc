@@ -36,7 +36,8 @@ LogStreamStatus ChainedStream::get_status() const {
           is_reading_archive_ || live_->has_healthy_source(),
           live_->get_commit_index(),
           live_->get_up_to_date_time_ns(),
-          live_->get_first_available_index()};
+          live_->get_first_available_index(),
+          live_->get_source_id()};
 }
 
 Bytes ChainedStream::read_entries(Nanoseconds timeout_ns) {

@@ -11,10 +11,11 @@ struct LogStreamStatus {
   EntryId previous;  // The entry before the next one.
   bool is_finished = false;
   bool is_served = false;  // By a node or an archive.
-  // These three are as in EntryStream. They are empty without a cluster.
+  // These four are as in EntryStream. They are empty without a cluster.
   Index commit_index = 0;
   Nanoseconds up_to_date_time_ns = 0;
   std::optional<Index> first_available_index;
+  ReplicaId source_id = 0;
 };
 
 // The contracts are those of EntryStream.
