@@ -4,6 +4,7 @@
 
 #include "operations/quorum_warnings.h"
 #include "operations/status_text.h"
+#include "protocol/table_usage.h"
 
 namespace flatlog {
 namespace {
@@ -146,6 +147,20 @@ void check_observer_sources(const ClusterView& view, Warnings& warnings) {
 
 // Each replica counts the same commands, but since its own start, so the highest count is the most complete. An
 // observer does not know the age of the commands that it fetches.
+// The card table can fill within minutes, and then stops authorizations.
+void check_card_table(const ClusterView& view, Warnings& warnings) {
+  for (const DetailedNode& node : view.list_detailed_nodes(NodeSet::kReplicas)) {
+    if (node.id != view.get_serving_leader_id()) continue;
+    for (const auto& [key, used, capacity] : list_tables(node.status, node.details, node.type)) {
+      if (key != "max_card_records" || used * 5 <= capacity * 4) continue;
+      warnings.push_back(
+          fmt::format("{} of max_card_records={} are used or reserved, and a full table declines card messages. Raise "
+                      "it with a rolling restart",
+                      used, capacity));
+    }
+  }
+}
+
 std::vector<NamedResultCount> check_declines(const ClusterView& view, Warnings& warnings) {
   std::vector<NamedResultCount> declines;
   for (const DetailedNode& node : view.list_detailed_nodes(NodeSet::kReplicas)) {
@@ -245,6 +260,7 @@ ClusterHealth assess_health(const ClusterView& view, std::int64_t now_s) {
   health.settings = check_settings(view, warnings);
   check_observer_limits(view, warnings);
   check_observer_sources(view, warnings);
+  check_card_table(view, warnings);
   health.declines = check_declines(view, warnings);
   if (health.archive) check_archive(*health.archive, warnings);
   health.certificates = check_certificates(view, now_s, warnings);

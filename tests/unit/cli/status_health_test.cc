@@ -123,6 +123,18 @@ TEST_F(StatusHealthTest, SettingThatTheVersionOfANodeLacksDoesNotWarn) {
   EXPECT_THAT(get_warnings(), ElementsAre(HasSubstr("max_card_records=0"), HasSubstr("id_retention_s=0")));
 }
 
+TEST_F(StatusHealthTest, CardTableWarnsAbove80Percent) {
+  for (ReplicaId id = 1; id <= 3; ++id) {
+    get_details(id).names = encode_names(get_ledger_type());
+    get_details(id).local_settings.state_machine.capacities[5] = 1000;
+    get_status(id).settings.state_machine.capacities[5] = 1000;
+    get_status(id).state_machine_occupancy[5] = 800;
+  }
+  EXPECT_THAT(get_warnings(), IsEmpty());
+  get_status(1).state_machine_occupancy[5] = 801;
+  EXPECT_THAT(get_warnings(), ElementsAre(HasSubstr("801 of max_card_records=1000")));
+}
+
 TEST_F(StatusHealthTest, ArchiveWarnsOnlyIfEveryReplicaAgrees) {
   for (ReplicaId id = 1; id <= 3; ++id) {
     EXPECT_THAT(get_warnings(), IsEmpty());

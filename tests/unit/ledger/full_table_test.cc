@@ -1,6 +1,7 @@
 // What a full card table refuses, and what it must not.
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
 #include "test_card_ledger.h"
 
 namespace flatlog::ledger::card {
@@ -189,6 +190,16 @@ TEST_F(FullTableTest, CapacityWithTheReservesRefusesNoRequest) {
       }
     }
   }
+}
+
+using PackedCloseTest = HoldKind;
+
+TEST_F(FullTableTest, KnownIssueClosesOfMorePackedHoldsThanRecordsAreRefused) {
+  constexpr std::uint64_t kHoldCount = 2000;
+  create_ledger(HoldKind::kPacked, 1024, kHoldCount);
+  for (std::uint64_t hold_id = 1; hold_id <= kHoldCount; ++hold_id)
+    get_code(make_message(Operation::kAdjust, hold_id, 0));
+  check_known_issue(ledger->get_account(kCard).held == 0, "online closes of accepted holds get ids_full");
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "support/known_issue.h"
 #include "test_card_ledger.h"
 
 namespace flatlog::ledger::card {
@@ -119,6 +120,36 @@ TEST_F(Version4Test, ReversalIgnoresTheStatusOfTheCounterparty) {
                      .status = status});
     EXPECT_EQ(send_post(kReverse).posted, 0);
   }
+}
+
+TEST_F(Version4Test, KnownIssueReversalIsDeclinedAfterAPayout) {
+  ASSERT_EQ(send_post(0).code, kOk);
+  execute_command({.operation = Operation::kSetAccount, .account_id = 3, .version = 1});
+  execute_command({.operation = Operation::kPost,
+                   .id = {2},
+                   .origin_time_s = kStartTimeS,
+                   .account_id = 2,
+                   .counterparty_id = 3,
+                   .amount = 1100});
+  check_known_issue(send_post(kReverse).code == kOk, "a gateway cannot reverse a post whose counterparty has paid out");
+}
+
+// An authorizer that could overdraw a counterparty even once would double its funds in each round.
+TEST_F(Version4Test, UnforcedReversalsCreateNoFunds) {
+  for (std::uint64_t round = 1; round <= 20; ++round) {
+    post_.id = {2 * round};
+    post_.amount = static_cast<Amount>(ledger_.get_account(1).available);
+    ASSERT_EQ(send_post(0).code, kOk);
+    execute_command({.operation = Operation::kPost,
+                     .flags = kPartial,
+                     .id = {(2 * round) + 1},
+                     .origin_time_s = kStartTimeS,
+                     .account_id = 2,
+                     .counterparty_id = 1,
+                     .amount = kMaxBalance});
+    send_post(kReverse);
+  }
+  EXPECT_LE(ledger_.get_account(1).available, 2000);
 }
 
 TEST_F(Version4Test, ReversalOfAForcedPostNeedsForce) {
