@@ -26,5 +26,7 @@ already accepted that the result is whatever survived.
 **Cost.** Scripts that restore an archive, or a backup from before 0.3.0, need a flag. The size heuristics are deleted, so `--to latest`, `read-archive` and `recover --from`
 no longer guess that a full last file without a trailer had a successor.
 
+**Since 0.5.0.** The size checks [are back](bugs/backup/damaged-trailer-hides-missing-file.md).
+
 **Tests.** `BackupTest.OutdatedCopyOfAnArchiveRestoresOnlyWithAnExplicitEnd`, `ArchiveTest.OnlyACompleteBackupRecordsItsEnd`,
 `.MissingOrDamagedTrailerDoesNotRecordAnEnd`, and `test_compatibility.py` for the files of each release.

@@ -50,6 +50,8 @@ Only a voter's seal is adopted. It stops even a cluster that has a leader: that 
 **Not covered.** The seal travels only where the sealed voter can dial, observers cannot pass it on, and a returning replica of 0.3.0 ignores it.
 Plain `backup` misses a majority behind a one-way link if the survivor's term write is stalled too.
 
+**Since 0.5.0.** Replicas also [ask for the seal](bugs/recover/seal-misses-unknown-members.md), which covers the one-way link, and the data directory has [a copy](bugs/recover/seal-lost-with-state-directory.md).
+
 **Cost.** A silent host delays each of the three probes by the handshake timeout, 5 s. `recover` needs the `admin` certificate instead of `client`.
 A cluster that is not sealed sends nothing new.
 

@@ -19,8 +19,13 @@ inline constexpr SealGeneration kQueryGeneration = UINT64_MAX - 1;
 
 // Returns whether a replica with the generation `local` adopts `remote` from a voter.
 constexpr bool supersedes_generation(SealGeneration remote, SealGeneration local) {
+  // The end of a seal must outlive the replicas that had it, since one that missed the end may return.
+  if (local == 0) return remote != 0 && remote != kQueryGeneration;
   return is_sealed(local) ? remote == local + 1 : is_sealed(remote) && local != remote + 1;
 }
+
+// A process that stops for less cannot be taken for lost, because `recover` waits for a handshake with each node.
+inline constexpr Nanoseconds kMinLostDurationNs = 5'000'000'000;
 
 // Replaces the replica's generation if that is previous_generation. All zeros only queries it.
 struct SealRequest {

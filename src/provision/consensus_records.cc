@@ -82,8 +82,7 @@ ConsensusRecords::ConsensusRecords(const ExternalFiles& files, const Config& con
     if (generation == 0) throw;
   }
   tasks.seal.saved_generation = generation;
-  const bool uses_copy =
-      copied_generation_ && (generation == 0 || supersedes_generation(*copied_generation_, generation));
+  const bool uses_copy = copied_generation_ && supersedes_generation(*copied_generation_, generation);
   tasks.seal.generation = uses_copy ? *copied_generation_ : generation;
 }
 

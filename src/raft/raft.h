@@ -204,6 +204,7 @@ class Raft {
 
   // election.cc
   void run_election();
+  void handle_long_pause();
   void campaign_for_confirmation(Follower& follower);
   [[nodiscard]] bool can_campaign() const;
   [[nodiscard]] bool has_live_leader() const;

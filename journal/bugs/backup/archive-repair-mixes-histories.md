@@ -18,5 +18,8 @@ index nor the payload, causes a false conflict.
 **Limit.** If the histories diverge inside the damage, new entries can replace unidentifiable bytes before an append reaches the first
 identifiable entry and fails. Withholding them would stop a lagging source from repairing a part of the damage.
 
+**Since 0.5.0.** A model review proposed a copy for that limit. The writer copies the file to `N.damaged` before the first append, and deletes the copy once each later entry
+has matched. That costs up to one file's space during a repair. The test is `UnsyncedDamageTest.HistoryThatDivergesInsideItLeavesACopy`.
+
 **Tests.** `UnsyncedDamageTest.AnotherHistoryOverwritesNoEntry`, `CommonPrefixOfAnotherHistoryRepairsIt`, `OnlyIntactEntryIsKeptAcrossARestart`,
 `IntactHeaderIdentifiesAnEntryWithACorruptPayload` and `FurtherDamageIsNoConflict`.

@@ -1,5 +1,7 @@
 #include "node/control/seal_monitor.h"
 
+#include <functional>
+
 #include "base/logging.h"
 #include "node/control/known_nodes.h"
 
@@ -48,24 +50,23 @@ void SealMonitor::poll_requests(const StreamRound& round) {
 // A sealed voter may not know this replica, and answers no peer frame. Only a leader or a candidate expects those.
 std::vector<Member> SealMonitor::list_recipients(const StreamRound& round) const {
   const Membership& membership = round.notice.membership;
-  const bool is_local_sealed = is_sealed(generation_);
-  const bool may_lead = (round.is_leader || round.notice.leader_id == 0) && membership.has_voter(replica_.id) &&
-                        !replica_.tasks.latches.is_removed;
+  const bool is_voter = membership.has_voter(replica_.id) && !replica_.tasks.latches.is_removed;
   // Until the first commit, each voter knows all others.
-  if (!is_local_sealed && (!may_lead || round.commit_index == 0)) return {};
+  const bool may_lead = is_voter && (round.is_leader || round.notice.leader_id == 0) && round.commit_index > 0;
   const PeerContacts contact_ids = replica_.published.contacts.load();
-  const auto is_silent_voter = [&](ReplicaId id) {
-    return membership.has_voter(id) && std::ranges::count(contact_ids, id) == 0;
+  const auto is_recipient = [&](const Member& node) {
+    if (node.id == replica_.id) return false;
+    if (is_sealed(generation_)) return !is_configured_observer(replica_.config, node.id);
+    if (may_lead && membership.has_voter(node.id) && std::ranges::count(contact_ids, node.id) == 0) return true;
+    // Each member is told once of the end of a seal.
+    return generation_ != 0 && is_voter && membership.find_member(node.id) != nullptr &&
+           std::ranges::none_of(exchanges_, [&](const Exchange& exchange) {
+             return exchange.node.id == node.id && exchange.has_response;
+           });
   };
-  if (!is_local_sealed && std::ranges::none_of(membership.get_members(), [&](const Member& member) {
-        return member.id != replica_.id && is_silent_voter(member.id);
-      })) {
-    return {};
-  }
+  if (!is_sealed(generation_) && std::ranges::none_of(membership.get_members(), is_recipient)) return {};
   std::vector<Member> nodes = list_known_nodes(replica_);
-  std::erase_if(nodes, [&](const Member& node) {
-    return is_local_sealed ? is_configured_observer(replica_.config, node.id) : !is_silent_voter(node.id);
-  });
+  std::erase_if(nodes, std::not_fn(is_recipient));
   return nodes;
 }
 
@@ -83,6 +84,7 @@ void SealMonitor::read_response(const StreamRound& round, Exchange& exchange) {
   try {
     const std::optional<StreamFrame> frame = exchange.connection->read_frame(0);
     if (!frame) return;
+    exchange.has_response = true;
     if (frame->get_type() == StreamFrameType::kSeal && frame->payload.size() == sizeof(SealGeneration) &&
         may_be_voter(exchange.connection->get_connection_info())) {
       adopt_generation(round, exchange.node.id, load_struct<SealGeneration>(frame->payload));

@@ -29,6 +29,7 @@ class SealMonitor {
     Member node;
     Nanoseconds request_time_ns = 0;  // Of the next attempt.
     std::unique_ptr<StreamConnection> connection = nullptr;
+    bool has_response = false;
   };
 
   [[nodiscard]] std::vector<Member> list_recipients(const StreamRound& round) const;
