@@ -18,15 +18,15 @@ std::vector<ReplicaId> list_active_nodes(const ClusterView& view, const Config& 
   return ids;
 }
 
-// An observer or learner may be cut off on purpose, because no commit depends on it.
+// An observer or learner may be cut off on purpose, because no commit depends on it, and nothing that it reports
+// prevents a revocation.
 void check_node(const ClusterView& view, ReplicaId id, const CertificateStamp& revocation) {
+  if (!view.get_membership().has_voter(id)) return;
   const NodeStatus* node = view.find_node(id);
   if (node != nullptr && node->details && node->details->max_revocation_count == 0) {
     throw RefusalError(Status::kInvalidRequest, Reason::kUpgradeIncomplete);
   }
-  if (!view.get_membership().has_voter(id) ||
-      revocation.name_hash != hash_certificate_name(get_node_certificate_name(id)))
-    return;
+  if (revocation.name_hash != hash_certificate_name(get_node_certificate_name(id))) return;
   if (node != nullptr ? revocation.covers(node->certificate) : view.is_working(id)) {
     throw_error(
         "voter {0} may be using that certificate. Install a new one on it and pass --keep-current, or first run "
@@ -43,7 +43,7 @@ bool is_enforcing(const ClusterView& view, ReplicaId id, Index index) {
 // Returns whether the node will soon apply an entry that is committed.
 bool is_connected(const ClusterView& view, ReplicaId id) {
   const NodeStatus* node = view.find_node(id);
-  if (node == nullptr || !node->details) return false;
+  if (node == nullptr || !node->details || node->details->max_revocation_count == 0) return false;
   if (node->status.role != Role::kObserver) return view.is_working(id);
   return node->details->is_awaiting_source == 0 && !node->details->is_source_outdated();
 }

@@ -16,6 +16,8 @@ constexpr Nanoseconds kMaxIdleIntervalNs = 60 * kSecond;
 // A longer election has waited for the end of an outage, so its duration says nothing about disks and links.
 constexpr Nanoseconds kMaxElectionDurationNs = 10 * kSecond;
 
+constexpr Nanoseconds kLearnerTermDelayNs = 60 * kSecond;
+
 Nanoseconds get_election_duration_ns(const Candidate& candidate) {
   return std::min(candidate.get_duration_ns(), kMaxElectionDurationNs);
 }
@@ -94,6 +96,17 @@ Reason Leader::start_transfer(ReplicaId target_id) {
   if (target == nullptr) return Reason::kReplicaNotCaughtUp;
   transfer_.start_transfer(*target);
   return Reason::kNone;
+}
+
+// The voters report a real election themselves. But a learner that has a term which no voter has any more, as after a
+// rollback of their disks, follows no leader until one adopts it. The delay bounds the elections that its key causes.
+bool Leader::record_learner_term(ReplicaId sender_id, Term term) {
+  if (learner_term_deadline_ns_ == 0) {
+    learner_term_deadline_ns_ = context_.now_ns + kLearnerTermDelayNs;
+    log_message(LogLevel::kWarning, "replica {} ignores term {} of learner {} for {} s; revoke its key if this recurs",
+                context_.options.id, term, sender_id, kLearnerTermDelayNs / kSecond);
+  }
+  return context_.now_ns >= learner_term_deadline_ns_;
 }
 
 void Leader::handle_peer_exit(const Peer& peer) {
@@ -217,6 +230,8 @@ void Leader::update_uncommitted_limit() {
   // After an election, a member's ring must hold all uncommitted entries, and the no-op that commits them.
   std::uint8_t min_size_log2 = peers.get_local().header.ring_size_log2;
   for (const Peer* peer : peers.get_others()) {
+    // No commit needs it, and it counts from its first frame with the certificate that its promotion requires.
+    if (peer->has_learner_certificate) continue;
     const bool is_heard = peer->header.incarnation_id != 0;
     const std::uint8_t size_log2 = is_heard ? peer->header.ring_size_log2 : context_.min_ring_size_log2;
     if (size_log2 != 0) min_size_log2 = std::min(min_size_log2, size_log2);

@@ -29,6 +29,8 @@ class Leader {
   void request_timers() { next_timer_ns_ = context_.now_ns; }
   void forget_incarnation(const Peer& peer);
   void handle_message(const Peer& peer) { rounds_.handle_message(peer); }
+  // A sender with a learner's certificate reports `term`, which is above this leader's. Returns whether to adopt it.
+  [[nodiscard]] bool record_learner_term(ReplicaId sender_id, Term term);
   void handle_peer_exit(const Peer& peer);
   // Precondition: `response` has the current term.
   void handle_append_response(const Peer& peer, const AppendResponse& response);
@@ -101,6 +103,7 @@ class Leader {
   Nanoseconds next_timer_ns_;
   Nanoseconds quorum_response_ns_ = context_.now_ns;  // A majority has responded since then.
   Nanoseconds isolation_check_ns_ = context_.now_ns;
+  Nanoseconds learner_term_deadline_ns_ = 0;  // 0 until record_learner_term is called.
   bool is_isolated_ = false;
   bool needs_commit_check_ = true;
   std::size_t max_uncommitted_bytes_ = 0;

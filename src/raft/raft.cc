@@ -189,6 +189,10 @@ InputStatus Raft::handle_frame(ReplicaId sender_id, Bytes frame, SenderCertifica
     report_learner_certificate(sender_id, header);
     return InputStatus::kRejected;
   }
+  if (certificate == SenderCertificate::kLearner && is_leader() && is_response(header.frame.type) &&
+      header.term > context_.state.term && !get_leader().record_learner_term(sender_id, header.term)) {
+    return InputStatus::kRejected;
+  }
   if (is_from_other_restore(header, frame)) {
     report_restore_mismatch(sender_id, header);
     return InputStatus::kRejected;
@@ -280,7 +284,8 @@ bool Raft::is_from_other_restore(const PeerHeader& header, Bytes frame) const {
 void Raft::report_restore_mismatch(ReplicaId sender_id, const PeerHeader& header) {
   const bool has_sender_had_leader = PeerMessageType{header.frame.type} == PeerMessageType::kAppendRequest ||
                                      (is_vote_request(header) && !header.has_flag(kFoundingLogFlag));
-  if (has_sender_had_leader && context_.log.get_last_index() <= context_.restored_id.index) {
+  if (has_sender_had_leader && context_.log.get_membership().has_voter(sender_id) &&
+      context_.log.get_last_index() <= context_.restored_id.index) {
     throw_error(
         "replicas {} and {} were restored from different states; run `flatlog init` again, and restore every replica "
         "with the same --from and --to. To keep a cluster that already has a leader, empty this replica's directories",

@@ -108,10 +108,11 @@ void Admission::admit_revocation(const Requester& requester, const CertificateSt
   append_operator_record(requester, encode_operator_record(revocation), reason);
 }
 
-// A member that has not been heard does not prevent a record, because a revocation cannot wait for a failed host.
+// A voter that has not been heard does not prevent a record, because a revocation cannot wait for a failed host. Nor
+// does a learner, whose key may be the one to revoke.
 void Admission::append_operator_record(const Requester& requester, const EntryHeader& record, Reason reason) {
   if (has_unapplied_operator_record()) reason = Reason::kChangeInProgress;
-  for (const Peer* peer : raft_.get_peers().get_others()) {
+  for (const Peer* peer : raft_.get_peers().get_voters()) {
     if (peer->header.incarnation_id != 0 && peer->header.feature_level < kOperatorRecordFeatureLevel)
       reason = Reason::kUpgradeIncomplete;
   }

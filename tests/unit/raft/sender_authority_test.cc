@@ -93,5 +93,81 @@ TEST_F(SenderAuthorityTest, LearnerCertificateOfAVoterAcknowledgesNothing) {
   EXPECT_EQ(get_log().get_commit_index(), index);
 }
 
+TEST_F(SenderAuthorityTest, LearnerCertificateDeposesALeaderOnlyAfterAMinute) {
+  get_certificate(kLearnerId) = SenderCertificate::kLearner;
+  start_serving_leader({.learner_count = 1});
+  AppendResponse response = make_acknowledgement(kLearnerId);
+  response.header.term = get_term() + 5;
+  for (int second = 0; second < 60; ++second) {
+    deliver_frame(kLearnerId, view_bytes(response));
+    ASSERT_EQ(get_role(), Role::kLeader);
+    advance_time(kSecond, [&] { acknowledge_log({2, 3}); });
+  }
+  deliver_frame(kLearnerId, view_bytes(response));
+  EXPECT_EQ(get_term(), response.header.term);
+}
+
+TEST_F(SenderAuthorityTest, RingOfALearnerLimitsCommandsOnlyWithAVoterCertificate) {
+  get_certificate(kLearnerId) = SenderCertificate::kLearner;
+  start_serving_leader({.learner_count = 1});
+  get_peer(kLearnerId).ring_size_log2 = 1;
+  for (const SenderCertificate certificate : {SenderCertificate::kLearner, SenderCertificate::kUnrestricted}) {
+    get_certificate(kLearnerId) = certificate;
+    advance_time(2 * kHeartbeatIntervalNs, [&] { acknowledge_log({2, 3, kLearnerId}); });
+    EXPECT_EQ(get_raft().has_room_for(0, 32 * kKibibyte), certificate == SenderCertificate::kLearner);
+  }
+}
+
+TEST_F(SenderAuthorityTest, OnlyAVoterStopsAReplicaWithAnotherRestoredState) {
+  start_replica({.is_restored = true});
+  for (const ReplicaId id : {kUnknownId, ReplicaId{2}}) get_peer(id).restore_fingerprint = 77;
+  expect_ignored(kUnknownId, get_term() + 1);
+  EXPECT_THROW(send_entries(2, get_term() + 1, {.previous_id = get_log().get_last_id()}), Error);
+}
+
+// Covers the type numbers that later versions may use too. All bytes after the header have one value.
+TEST_F(SenderAuthorityTest, NoFrameWithALearnerCertificateAffectsTermCommitsOrAdmission) {
+  for (const bool is_leader : {true, false}) {
+    get_certificate(kLearnerId) = SenderCertificate::kLearner;
+    if (is_leader) {
+      start_serving_leader({.learner_count = 1});
+      advance_time(kElectionTimeoutNs, [&] {
+        sync_log();
+        acknowledge_log({2, 3, kLearnerId});
+      });
+      get_raft().append_entry(EntryType::kNoOp);
+      sync_log();
+    } else {
+      start_replica({.learner_count = 1});
+      send_entries(2, 1, {.previous_id = get_log().get_last_id()});
+    }
+    const auto get_state = [&] {
+      return std::tuple(get_term(), get_raft().get_leader_id(), get_log().get_last_index(),
+                        get_log().get_commit_index(), get_raft().get_min_ring_size_bytes(),
+                        get_status().recovery_state);
+    };
+    const auto expected_state = get_state();
+    for (std::uint16_t type = 0; type < 128; ++type) {
+      for (const Term term : {get_term(), get_term() + 1}) {
+        for (const std::byte value : {std::byte{0}, std::byte{1}, std::byte{0xFF}}) {
+          std::vector<std::byte> frame(kKibibyte, value);
+          PeerHeader header = make_header(kLearnerId, PeerMessageType{type}, term);
+          header.frame.size_bytes = frame.size();
+          header.frame.reserved = value == std::byte{0} ? 0 : UINT16_MAX;
+          header.ring_size_log2 = static_cast<std::uint8_t>(value);
+          store_struct(frame, header);
+          deliver_frame(kLearnerId, frame);
+          ASSERT_EQ(get_state(), expected_state) << "type=" << type << " term=" << term;
+        }
+      }
+      advance_time(kHeartbeatIntervalNs, [&] {
+        if (is_leader) return acknowledge_log({2, 3}, get_log().get_commit_index());
+        send_entries(2, 1, {.previous_id = get_log().get_last_id()});
+      });
+      ASSERT_EQ(get_state(), expected_state) << "type=" << type;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace flatlog
