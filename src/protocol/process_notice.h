@@ -15,7 +15,9 @@ struct ProcessNotice {
   // Both are 0 below kPackedFeatureLevel.
   std::uint32_t feature_level = 0;
   std::uint32_t datagram_buffer_bytes = 0;  // Of the connection's datagram socket, or 0 if the sender does not read it.
-  std::uint64_t reserved = 0;
+  // Random if the sender relies on the check of the connection's user, and otherwise 0. It seeds the checksums of the
+  // connection's packets, because every local user can send datagrams from any loopback address.
+  std::uint64_t packet_secret = 0;
 };
 static_assert(sizeof(ProcessNotice) == sizeof(PeerHeader));
 

@@ -268,7 +268,8 @@ void PeerAgent::send_process_notice(Link& link, Stream& stream) {
       stream.output,
       ProcessNotice{.process_id = process_id_,
                     .feature_level = kFeatureLevel,
-                    .datagram_buffer_bytes = static_cast<std::uint32_t>(stream.datagrams->get_receive_buffer_bytes())});
+                    .datagram_buffer_bytes = static_cast<std::uint32_t>(stream.datagrams->get_receive_buffer_bytes()),
+                    .packet_secret = stream.datagrams->get_secret()});
   const Bytes frame = stream.output.first(sizeof(ProcessNotice));
   if (stream.datagrams->try_send_frames(frame, now_ns_)) return;
   const TransferResult result = stream.connection->write_bytes(frame);
@@ -279,7 +280,7 @@ void PeerAgent::send_process_notice(Link& link, Stream& stream) {
 void PeerAgent::handle_process_notice(Link& link, Stream& stream, const ProcessNotice& notice) const {
   stream.remote_process_id = notice.process_id;
   stream.packs_entries = notice.feature_level >= kPackedFeatureLevel && !is_loopback(*stream.connection);
-  stream.datagrams->enable_datagrams(notice.datagram_buffer_bytes);
+  stream.datagrams->enable_datagrams(notice.datagram_buffer_bytes, notice.packet_secret);
   if (&stream == &link.accepted) {
     stream.is_notice_due = true;
   } else if (link.pending.input_size_bytes == sizeof(ProcessNotice) && now_ns_ >= link.next_warning_ns) {
@@ -299,7 +300,10 @@ void PeerAgent::report_event(const Link& link, InboundRecord::Event event) {
 void PeerAgent::attach_connection(Link& link, Stream& stream, ConnectionPointer connection) {
   close_stream(link, stream);
   stream.connection = std::move(connection);
-  if (poller_ == nullptr) return stream.datagrams->attach_connection(stream.connection.get());
+  if (poller_ == nullptr) {
+    const bool needs_secret = cipher_ == nullptr && !replica_.config.insecure;
+    return stream.datagrams->attach_connection(stream.connection.get(), needs_secret ? random_() | 1 : 0);
+  }
   poller_->add_connection(*stream.connection, 2 * (&link - links_.data()) + (&stream == &link.dialed ? 0 : 1));
 }
 

@@ -56,8 +56,11 @@ PeerDatagramPath::PeerDatagramPath(PacketCipher* cipher, Nanoseconds heartbeat_i
       output_(send_buffer),
       assembler_(arena) {}
 
-void PeerDatagramPath::attach_connection(Connection* connection) {
-  state_ = {.connection = connection};
+void PeerDatagramPath::attach_connection(Connection* connection, std::uint64_t secret) {
+  state_ = {.connection = connection,
+            .secret = secret,
+            .sends_checksums = sends_checksums_ || secret != 0,
+            .requires_checksums = secret != 0};
   assembler_.discard_fragments();
 }
 
@@ -66,8 +69,10 @@ std::size_t PeerDatagramPath::get_receive_buffer_bytes() const {
   return socket == nullptr ? 0 : socket->get_receive_buffer_bytes();
 }
 
-void PeerDatagramPath::enable_datagrams(std::size_t remote_buffer_bytes) {
-  if (remote_buffer_bytes == 0 || get_receive_buffer_bytes() == 0) return;
+void PeerDatagramPath::enable_datagrams(std::size_t remote_buffer_bytes, std::uint64_t remote_secret) {
+  if (remote_buffer_bytes == 0 || get_receive_buffer_bytes() == 0 || (remote_secret == 0) != (state_.secret == 0))
+    return;
+  state_.remote_secret = remote_secret;
   state_.socket = state_.connection->get_datagram_socket();
   state_.window_size = get_window_size(remote_buffer_bytes);
   state_.acknowledgement_step = get_window_size(get_receive_buffer_bytes()) / 4;
@@ -124,7 +129,7 @@ void PeerDatagramPath::send_due_ping(Nanoseconds now_ns) {
 }
 
 void PeerDatagramPath::send_packet(std::size_t body_size_bytes) {
-  const std::size_t checksum_bytes = sends_checksums_ ? sizeof(std::uint64_t) : 0;
+  const std::size_t checksum_bytes = state_.sends_checksums ? sizeof(std::uint64_t) : 0;
   const std::size_t size_bytes =
       sizeof(PeerPacketHeader) + body_size_bytes + (cipher_ != nullptr ? sizeof(PacketCipher::Tag) : checksum_bytes);
   state_.sent_number += get_packet_number_step(size_bytes);
@@ -134,7 +139,8 @@ void PeerDatagramPath::send_packet(std::size_t body_size_bytes) {
     state_.sending_key = {epoch, state_.connection->derive_packet_keys(epoch).sending};
   }
   const Bytes sealed = seal_packet(cipher_, state_.sending_key.key, header, output_, body_size_bytes);
-  if (sends_checksums_) store_struct(output_.subspan(sealed.size()), compute_checksum(sealed));
+  if (state_.sends_checksums)
+    store_struct(output_.subspan(sealed.size()), compute_checksum(sealed, state_.remote_secret));
   const Datagram fragments = split_packet(output_, size_bytes, header.packet_number, state_.max_datagram_bytes);
   state_.socket->send_datagrams(0, {&fragments, 1});
   state_.reported_number = state_.received_number;
@@ -209,7 +215,7 @@ bool PeerDatagramPath::verify_checksum(MutableBytes& packet) {
   if (!sends_checksums_ && !state_.requires_checksums) return true;
   if (packet.size() < sizeof(std::uint64_t)) return false;
   const MutableBytes content = packet.first(packet.size() - sizeof(std::uint64_t));
-  if (load_struct<std::uint64_t>(packet.subspan(content.size())) != compute_checksum(content)) {
+  if (load_struct<std::uint64_t>(packet.subspan(content.size())) != compute_checksum(content, state_.secret)) {
     return !state_.requires_checksums;
   }
   state_.requires_checksums = true;

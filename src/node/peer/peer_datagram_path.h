@@ -22,12 +22,15 @@ class PeerDatagramPath {
                    bool sends_checksums = false);
 
   // Starts again with `connection`, which may be null and must stay open until the next call. Packet numbers restart,
-  // so attaching one connection twice would repeat its nonces.
-  void attach_connection(Connection* connection);
+  // so attaching one connection twice would repeat its nonces. `secret` is ProcessNotice::packet_secret, and 0 with a
+  // cipher.
+  void attach_connection(Connection* connection, std::uint64_t secret = 0);
   // Returns the size of the socket's receive buffer, for the other side's enable_datagrams, or 0 without a socket.
   [[nodiscard]] std::size_t get_receive_buffer_bytes() const;
   // No datagram is sent or read until this is called with more than 0.
-  void enable_datagrams(std::size_t remote_buffer_bytes);
+  // If get_secret() is not 0, `remote_secret` must not be 0 either.
+  void enable_datagrams(std::size_t remote_buffer_bytes, std::uint64_t remote_secret = 0);
+  [[nodiscard]] std::uint64_t get_secret() const { return state_.secret; }
 
   // Returns false, having sent nothing, if the caller must write the frames to the connection instead.
   bool try_send_frames(Bytes frames, Nanoseconds now_ns);
@@ -63,6 +66,9 @@ class PeerDatagramPath {
 
   struct State {
     Connection* connection = nullptr;
+    std::uint64_t secret = 0;  // Seeds the checksums of received packets.
+    bool sends_checksums = false;
+    std::uint64_t remote_secret = 0;
     DatagramSockets* socket = nullptr;  // Null until enable_datagrams.
     std::size_t max_datagram_bytes = 0;
     std::uint64_t window_size = 0;  // The most packet numbers that may be unacknowledged.

@@ -154,6 +154,26 @@ TEST_F(PlaintextPacketTest, OneSideMayLackChecksums) {
   }
 }
 
+TEST_F(PlaintextPacketTest, PacketWithoutTheSecretOfTheConnectionIsIgnored) {
+  constexpr std::uint64_t kLeaderSecret = 11;
+  constexpr std::uint64_t kFollowerSecret = 12;
+  const auto is_delivered = [&](std::uint64_t secret, std::uint64_t remote_secret) {
+    for (Side* side : {&leader_, &follower_}) use_plaintext(*side, false);
+    leader_.path.attach_connection(&leader_.connection, secret);
+    leader_.path.enable_datagrams(kDefaultReceiveBufferBytes, remote_secret);
+    follower_.path.attach_connection(&follower_.connection, kFollowerSecret);
+    follower_.path.enable_datagrams(kDefaultReceiveBufferBytes, kLeaderSecret);
+    // The next ping carries a copy of the frame.
+    EXPECT_FALSE(try_send());
+    follower_.path.record_connection_frame(create_frame(1));
+    leader_.path.send_due_ping(now_ns_);
+    return !deliver_to_follower().empty();
+  };
+  EXPECT_TRUE(is_delivered(kLeaderSecret, kFollowerSecret));
+  EXPECT_FALSE(is_delivered(kLeaderSecret, kFollowerSecret + 1));
+  EXPECT_FALSE(is_delivered(0, 0));
+}
+
 TEST_F(PeerDatagramPathTest, PeerThatAnnouncesNoBufferIsSentNothing) {
   leader_.start_path(0);
   leader_.path.send_due_ping(now_ns_);
