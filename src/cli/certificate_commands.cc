@@ -90,6 +90,10 @@ void parse_roles(const std::vector<std::string>& names, CertificateRequest& requ
     for (const CertificateRole other : {CertificateRole::kSubscriber, CertificateRole::kAdmin}) {
       if (name == get_name(other)) role = other;
     }
+    if (name == "archiver") {
+      role = CertificateRole::kSubscriber;
+      request.is_archiver = true;
+    }
     for (const CommandRole command_role : kCommandRoles) {
       if (name == get_name(command_role)) request.command_roles.insert(command_role);
     }
@@ -108,7 +112,7 @@ void add_issue_options(CLI::App& command, CertificateArguments& arguments) {
           "--role", [&arguments](const std::vector<std::string>& names) { parse_roles(names, arguments.request); },
           "The roles of --name; without it, a renewal keeps its roles, and a new gateway is an authorizer")
       ->delimiter(',')
-      ->check(CLI::IsMember({"authorizer", "clearing", "account_admin", "client", "subscriber", "admin"}))
+      ->check(CLI::IsMember({"authorizer", "clearing", "account_admin", "client", "subscriber", "archiver", "admin"}))
       ->needs(name);
   command.add_option("--host", arguments.request.hosts, "The hosts on which a subscriber may run `flatlog events`")
       ->delimiter(',')

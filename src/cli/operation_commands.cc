@@ -1,11 +1,16 @@
 #include "cli/operation_commands.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include "base/logging.h"
 #include "cli/admin_session.h"
+#include "net/revocation_file.h"
 #include "operations/maintenance.h"
 #include "operations/replica_files.h"
 #include "operations/revocation.h"
 #include "operations/voter_exchange.h"
+#include "os/file_descriptor.h"
 #include "tls/certificates.h"
 
 namespace flatlog {
@@ -83,6 +88,16 @@ void run_switch_site(AdminSession& session, const OperationArguments& arguments)
                                    fmt::join(view.list_voters(), ", "), view.get_leader().id));
 }
 
+void save_revocation(const std::filesystem::path& tls_directory, const CertificateStamp& revocation, Index index) {
+  try {
+    const FileDescriptor directory(open(tls_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (flock(directory.get(), LOCK_EX) != 0) throw_system_error("cannot lock {}", tls_directory.native());
+    RevocationFile(get_revocation_path(tls_directory)).add_revocations({&revocation, 1}, index);
+  } catch (const Error& error) {
+    log_message(LogLevel::kWarning, "the revocation is committed, but tls_directory lacks it: {}", error.what());
+  }
+}
+
 void run_revoke(AdminSession& session, const OperationArguments& arguments) {
   const TlsConfig& tls = session.get_config().tls;
   if (!tls.is_enabled) throw_error("this cluster does not use TLS, so it has no certificate to revoke");
@@ -93,6 +108,7 @@ void run_revoke(AdminSession& session, const OperationArguments& arguments) {
   if (arguments.keeps_current) --revocation.start_time_s;
   const RevocationResult result = revoke_certificates(
       session.get_operator(), revocation, read_certificate_stamp(get_path(session.get_certificate_name()), cluster_id));
+  save_revocation(tls.directory, revocation, result.index);
   if (!result.pending_ids.empty()) {
     log_message(LogLevel::kWarning, "nodes {} are unreachable or behind, and enforce this only after they catch up",
                 fmt::join(result.pending_ids, ", "));

@@ -3,9 +3,16 @@
 #include <algorithm>
 
 namespace flatlog {
+namespace {
+
+// The longest that a new client waits for the other replicas' revocations, once one has answered.
+constexpr Nanoseconds kStartTimeoutNs = 500 * kMillisecond;
+
+}  // namespace
 
 LeaderTracker::LeaderTracker(const Config& config, Network& network, Poller& poller,
-                             const ReplicaWatch::Options& options) {
+                             const ReplicaWatch::Options& options)
+    : revocation_reports_(network) {
   set_configured_members(config);
   if (configured_members_.empty()) throw_error("the configuration has no replica; create one with `flatlog init`");
   const std::size_t slot_count = configured_members_.size() + kMaxMembers;
@@ -54,6 +61,8 @@ void LeaderTracker::advance_time(Nanoseconds now_ns) {
   if (!leader_) add_new_members(configured_members_);
   next_deadline_ns_ = kNoDeadline;
   for (ReplicaWatch& watch : watches_) next_deadline_ns_ = std::min(next_deadline_ns_, watch.advance_time(now_ns));
+  if (is_starting_)
+    next_deadline_ns_ = try_finish_start(now_ns) ? now_ns : std::min(next_deadline_ns_, start_deadline_ns_);
   select_leader();
 }
 
@@ -61,7 +70,35 @@ void LeaderTracker::read_notices(std::size_t slot_index, Nanoseconds now_ns) {
   ReplicaWatch& watch = watches_[slot_index];
   watch.read_notices(now_ns);
   next_deadline_ns_ = now_ns;
+  revocation_reports_.enforce_reports(watches_, watch, now_ns);
+  if (is_starting_) {
+    try_finish_start(now_ns);
+  } else {
+    handle_notice(watch, now_ns);
+  }
+}
 
+// The holder of a revoked key can answer first. Any majority includes a replica that has stored that revocation.
+bool LeaderTracker::try_finish_start(Nanoseconds now_ns) {
+  const auto has_notice = [](const ReplicaWatch& watch) { return watch.get_notice() != nullptr; };
+  const auto first = std::ranges::find_if(watches_, has_notice);
+  if (first == watches_.end()) {
+    start_deadline_ns_ = kNoDeadline;
+    return false;
+  }
+  start_deadline_ns_ = std::min(start_deadline_ns_, now_ns + kStartTimeoutNs);
+  const bool has_majority = 2 * std::ranges::count_if(watches_, has_notice) > std::ssize(configured_members_);
+  if (first->get_certificate().name_hash != 0 && now_ns < start_deadline_ns_ &&
+      (!has_majority || has_reported_certificate(watches_)) &&
+      std::ranges::any_of(watches_, &ReplicaWatch::is_first_notice_pending)) {
+    return false;
+  }
+  is_starting_ = false;
+  for (ReplicaWatch& watch : watches_) handle_notice(watch, now_ns);
+  return true;
+}
+
+void LeaderTracker::handle_notice(ReplicaWatch& watch, Nanoseconds now_ns) {
   if (const LeaderNotice* latest = watch.get_notice(); latest != nullptr && latest->is_serving != 0) {
     for (const Member& member : latest->membership.get_members()) {
       if (member.is_voter != 0) highest_voter_id_ = std::max(highest_voter_id_, member.id);

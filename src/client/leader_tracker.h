@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/replica_watch.h"
+#include "client/revocation_reports.h"
 #include "config/config.h"
 #include "flatlog/client.h"
 
@@ -60,12 +61,18 @@ class LeaderTracker {
   // Returns null if `watch` has no notice, or one from a log that is known to lack committed entries.
   [[nodiscard]] const LeaderNotice* get_current_notice(const ReplicaWatch& watch) const;
   [[nodiscard]] bool is_rolled_back(const LeaderNotice& notice) const;
+  // If the notices that have arrived may be believed, handles them, clears is_starting_ and returns true.
+  bool try_finish_start(Nanoseconds now_ns);
+  void handle_notice(ReplicaWatch& watch, Nanoseconds now_ns);
   void select_leader();
   void remove_former_members(const Membership& membership);
   void add_new_members(std::span<const Member> members);
   ReplicaWatch* find_watch(ReplicaId id);
 
-  std::vector<Member> configured_members_;  // Their addresses override those in notices.
+  RevocationReports revocation_reports_;
+  bool is_starting_ = true;
+  Nanoseconds start_deadline_ns_ = kNoDeadline;  // Set at the first notice.
+  std::vector<Member> configured_members_;       // Their addresses override those in notices.
   std::vector<ReplicaWatch> watches_;
   std::optional<Leader> leader_;
   bool may_leader_have_restarted_ = false;

@@ -14,9 +14,12 @@ constexpr Nanoseconds kRedialIntervalNs = 50 * kMillisecond;
 constexpr Nanoseconds kRejectedRedialIntervalNs = kSecond;
 // A loop that is not polled does not redial, so the cause of an older rejection may have been corrected.
 constexpr Nanoseconds kMaxRejectionAgeNs = 2 * kRejectedRedialIntervalNs;
-constexpr std::size_t kNoticeFrameBytes = sizeof(ReplyHeader) + sizeof(LeaderNotice);
+constexpr std::size_t kNoticeFrameBytes = sizeof(ReplyHeader) + kMaxNoticeBytes;
 static_assert(kNoticeFrameBytes >= sizeof(ReplyHeader) + kMaxResultBytes);
-constexpr FrameHeader kRequestFrameHeader = make_frame_header(RequestType::kWatchLeader, sizeof(RequestHeader));
+constexpr FrameHeader kRequestFrameHeader{sizeof(RequestHeader), static_cast<std::uint16_t>(RequestType::kWatchLeader),
+                                          kAcceptsRevocationsFlag};
+constexpr const char* kMalformedNoticeError = "malformed leader notice";
+constexpr const char* kNonVoterError = "its certificate is not a voter's";
 
 }  // namespace
 
@@ -83,25 +86,48 @@ void ReplicaWatch::read_notices(Nanoseconds now_ns) {
   for (;;) {
     const auto [status, frame] = connection_.take_frame(sizeof(ReplyHeader), kNoticeFrameBytes);
     if (status == FrameStatus::kIncomplete) return;
-    if (status == FrameStatus::kMalformed || !handle_frame(frame, now_ns)) {
-      close_connection("malformed leader notice", now_ns);
+    if (const char* error = status == FrameStatus::kMalformed ? kMalformedNoticeError : handle_frame(frame, now_ns)) {
+      close_connection(error, now_ns);
       return;
     }
   }
 }
 
-bool ReplicaWatch::handle_frame(Bytes frame, Nanoseconds now_ns) {
+const char* ReplicaWatch::handle_frame(Bytes frame, Nanoseconds now_ns) {
   if (load_struct<FrameHeader>(frame).type != kRequestFrameHeader.type) {
-    return options_.listener != nullptr &&
-           options_.listener->handle_reply(token_, frame, connection_.get_arrival_time_ns());
+    const bool is_valid = options_.listener != nullptr &&
+                          options_.listener->handle_reply(token_, frame, connection_.get_arrival_time_ns());
+    return is_valid ? nullptr : kMalformedNoticeError;
   }
-  if (frame.size() != kNoticeFrameBytes) return false;
+  if (frame.size() < sizeof(ReplyHeader) + sizeof(LeaderNotice)) return kMalformedNoticeError;
+  const Bytes stamps = frame.subspan(sizeof(ReplyHeader) + sizeof(LeaderNotice));
+  if (stamps.size() % sizeof(CertificateStamp) != 0) return kMalformedNoticeError;
   notice_ = load_struct<LeaderNotice>(frame.subspan(sizeof(ReplyHeader)));
-  has_notice_ = true;
+  if (notice_.membership.member_count > kMaxMembers) {
+    has_notice_ = false;
+    return kMalformedNoticeError;
+  }
+  revocations_.count = stamps.size() / sizeof(CertificateStamp);
+  copy_bytes(view_mutable_bytes(revocations_.stamps), stamps);
+  const ConnectionInfo& info = connection_.get_connection().get_info();
+  certificate_ = info.certificate;
+  has_notice_ = !info.has_non_voter_certificate();
   is_notice_inherited_ = false;
   is_awaiting_notice_ = false;
   idle_deadline_ns_ = compute_deadline(now_ns, options_.idle_timeout_ns);
-  return true;
+  if (has_notice_) return nullptr;
+  store_error(kNonVoterError);
+  // Only a new connection shows the certificate that a learner got for its promotion.
+  return notice_.membership.has_voter(id_) ? kNonVoterError : nullptr;
+}
+
+bool ReplicaWatch::is_first_notice_pending() const {
+  return id_ != 0 && !has_notice_ &&
+         (dial_status_ == DialStatus::kIdle || (connection_.is_open() && is_awaiting_notice_));
+}
+
+void ReplicaWatch::discard_revoked_notice(std::span<const CertificateStamp> revocations, Nanoseconds now_ns) {
+  if (has_notice_ && is_revoked(revocations, certificate_)) close_connection("its certificate is revoked", now_ns);
 }
 
 void ReplicaWatch::invalidate_notice(Nanoseconds now_ns) {
@@ -126,6 +152,7 @@ void ReplicaWatch::finish_dial(Nanoseconds now_ns) {
     return;
   }
   store_error("connected, but no leader notice arrived");
+  if (result.connection->get_info().has_non_voter_certificate()) has_notice_ = false;
   poller_.add_connection(*result.connection, token_);
   connection_.replace_connection(std::move(result.connection));
   is_connection_outdated_ = false;

@@ -39,6 +39,11 @@ class ReplicaWatch {
   [[nodiscard]] const Address& get_address() const { return address_; }
   // Null unless the current connection has delivered one, or the previous one while its first replacement is made.
   [[nodiscard]] const LeaderNotice* get_notice() const { return has_notice_ ? &notice_ : nullptr; }
+  // Both belong to get_notice(), unless that is null.
+  [[nodiscard]] std::span<const CertificateStamp> get_revocations() const { return revocations_.get_stamps(); }
+  [[nodiscard]] const CertificateStamp& get_certificate() const { return certificate_; }
+  // Whether the first dial, or the first notice of a connection with a voter's certificate, is pending.
+  [[nodiscard]] bool is_first_notice_pending() const;
   // The result of the last finished dial, or kIdle.
   [[nodiscard]] DialStatus get_dial_status() const { return dial_status_; }
   [[nodiscard]] bool is_rejection_outdated() const { return is_rejection_outdated_; }
@@ -55,12 +60,14 @@ class ReplicaWatch {
   void mark_connection_outdated() { is_connection_outdated_ = true; }
   // Drops the notice and dials again, unless it is from a connection made since mark_connection_outdated.
   void discard_outdated_notice(Nanoseconds now_ns);
+  void discard_revoked_notice(std::span<const CertificateStamp> revocations, Nanoseconds now_ns);
   void skip_redial_delay() { next_dial_time_ns_ = 0; }
 
  private:
   void finish_dial(Nanoseconds now_ns);
   void request_notice(Nanoseconds now_ns);
-  bool handle_frame(Bytes frame, Nanoseconds now_ns);
+  // Returns null, or why the connection must be closed.
+  const char* handle_frame(Bytes frame, Nanoseconds now_ns);
   void close_connection(std::string_view error, Nanoseconds now_ns);
   void handle_remote_close(Nanoseconds now_ns);
   void store_error(std::string_view error);
@@ -86,6 +93,8 @@ class ReplicaWatch {
   bool has_notice_ = false;
   bool is_notice_inherited_ = false;  // From the previous connection.
   LeaderNotice notice_;
+  NodeRevocations revocations_;
+  CertificateStamp certificate_;
   std::array<char, 400> error_{};
   std::size_t error_size_bytes_ = 0;
 };

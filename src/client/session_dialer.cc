@@ -91,7 +91,8 @@ void SessionDialer::finish_dials(std::size_t slot_index, Nanoseconds now_ns) {
     if (dial.is_pending()) continue;
     --slot.pending_count;
     if (dial.get_recipient_id() != tracker_.get_watches()[slot_index].get_id()) continue;
-    if (result.status != DialStatus::kConnected) {
+    // The key that a voter had as a learner stays valid.
+    if (result.status != DialStatus::kConnected || result.connection->get_info().has_non_voter_certificate()) {
       delay_dials(slot_index, now_ns);
     } else if (SessionLink* link = slot.waiting_links.pop_front()) {
       poller_.add_connection(*result.connection, link->token);

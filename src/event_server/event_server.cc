@@ -54,7 +54,7 @@ class EventServer {
         broker_options_(make_broker_options(options)),
         transport_(config_, options.certificate_name),
         store_(make_store_options(options, config_)),
-        revocations_(options.directory, transport_),
+        revocations_(options.directory, transport_, options.follows_log ? &config_ : nullptr, store_),
         follower_(options.follows_log
                       ? std::make_unique<EventFollower>(AuditSource{options.config_path, options.archive_directories},
                                                         options.first_index, publisher, store_)

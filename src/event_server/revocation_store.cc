@@ -1,47 +1,78 @@
 #include "event_server/revocation_store.h"
 
-#include "base/bytes.h"
-#include "base/checksum.h"
-#include "os/small_file.h"
+#include <condition_variable>
+
+#include "base/logging.h"
+#include "stream/remote_log.h"
 
 namespace flatlog::events {
 namespace {
 
-// Followed by the revocations.
-struct FileHeader {
-  std::uint64_t checksum = 0;  // Of the revocations, seeded with the index.
-  Index index = 0;
-};
+constexpr auto kCheckInterval = std::chrono::seconds(1);
+
+// Returns whether a replica rejects the handshake, and none accepts it.
+bool is_certificate_rejected(const Config& config) {
+  try {
+    RemoteLog(config).check_access();
+  } catch (const ClusterUnreachable&) {
+    return false;
+  } catch (const ClusterUnavailable&) {
+    return true;
+  }
+  return false;
+}
 
 }  // namespace
 
-RevocationStore::RevocationStore(const std::filesystem::path& directory, service::Transport& transport)
-    : path_(directory / "revocations"), transport_(transport) {
-  if (!std::filesystem::exists(path_)) return;
-  std::vector<std::byte> file(std::max<std::size_t>(std::filesystem::file_size(path_), sizeof(FileHeader)));
-  read_file_prefix(path_, file);
-  const auto header = load_struct<FileHeader>(file);
-  const Bytes content = Bytes(file).subspan(sizeof(header));
-  if (header.checksum != compute_checksum(content, header.index)) {
-    throw_error("{} is damaged; delete it to take the revocations from the cluster", path_.native());
-  }
-  std::vector<CertificateStamp> revocations(content.size() / sizeof(CertificateStamp));
-  copy_bytes(std::as_writable_bytes(std::span(revocations)), content);
-  transport_.set_revocations(std::move(revocations));
-  index_ = header.index;
+RevocationStore::RevocationStore(const std::filesystem::path& directory, service::Transport& transport,
+                                 const Config* config, const EventStore& store)
+    : transport_(transport),
+      file_(directory / "revocations"),
+      is_first_check_pending_(config != nullptr && config->tls.is_enabled) {
+  transport_.add_revocations(file_.get_revocations());
+  update_transport();
+  if (!is_first_check_pending_) return;
+  thread_ = std::jthread([this, config, &store](const std::stop_token& stop_token) {
+    std::condition_variable_any condition;
+    while (!stop_token.stop_requested()) {
+      try {
+        if (!store.is_current()) check_access(*config, store);
+      } catch (const Error& error) {
+        log_message(LogLevel::kWarning, "cannot check or record whether the nodes accept subscriber.pem: {}",
+                    error.what());
+      }
+      std::unique_lock lock(mutex_);
+      is_first_check_pending_ = false;
+      update_transport();
+      condition.wait_for(lock, stop_token, kCheckInterval, [] { return false; });
+    }
+  });
+}
+
+void RevocationStore::check_access(const Config& config, const EventStore& store) {
+  if (!is_certificate_rejected(config)) return;
+  const std::scoped_lock lock(mutex_);
+  if (store.is_current() || file_.is_outdated()) return;
+  log_message(LogLevel::kError, "the nodes reject subscriber.pem, so no client is served; install a new certificate");
+  file_.set_outdated(true);
 }
 
 void RevocationStore::update_revocations(const OperatorRecords& records, bool is_current) {
-  const Index index = records.get_revocation_index();
-  if (index_ ? index <= *index_ : !is_current) return;
-  const std::span revocations = records.get_revocations();
-  const Bytes content = std::as_bytes(revocations);
-  std::vector<std::byte> file(sizeof(FileHeader));
-  store_struct(file, FileHeader{compute_checksum(content, index), index});
-  file.insert(file.end(), content.begin(), content.end());
-  replace_file(path_, file);
-  transport_.set_revocations({revocations.begin(), revocations.end()});
-  index_ = index;
+  const std::scoped_lock lock(mutex_);
+  if (!file_.is_stored() && !is_current) return;
+  if (const Index index = records.get_revocation_index(); index != index_ || !file_.is_stored()) {
+    transport_.add_revocations(records.get_revocations());
+    file_.add_revocations(records.get_revocations(), index);
+    index_ = index;
+  }
+  if (!is_current) return;
+  is_first_check_pending_ = false;
+  file_.set_outdated(false);
+  update_transport();
+}
+
+void RevocationStore::update_transport() {
+  transport_.set_accepts_clients(file_.is_stored() && !file_.is_outdated() && !is_first_check_pending_);
 }
 
 }  // namespace flatlog::events

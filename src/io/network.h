@@ -24,10 +24,14 @@ struct ConnectionInfo {
   IpEndpoint local;
   IpEndpoint remote;
   std::size_t max_segment_bytes = 0;  // TCP's, on Channel::kClient. It reflects the MTU of both hosts. 0 if unknown.
-  bool has_observer_certificate = false;  // Both describe the remote side.
+  bool has_observer_certificate = false;  // These four describe the remote side, and are false without TLS.
   bool has_learner_certificate = false;
+  bool lacks_client_role = false;
+  bool lacks_archiver_role = false;
   std::uint8_t withheld_roles = 0;  // The CommandRole bits that the remote certificate lacks.
   CertificateStamp certificate;     // The remote one.
+
+  [[nodiscard]] bool has_non_voter_certificate() const { return has_observer_certificate || has_learner_certificate; }
 };
 
 struct TransferResult {
@@ -142,7 +146,8 @@ class Network {
   virtual std::unique_ptr<DatagramSockets> create_client_sockets(std::size_t socket_count) = 0;
   // Returns null without TLS.
   virtual std::unique_ptr<PacketCipher> create_packet_cipher() = 0;
-  // Closes the connections whose remote certificates `revocations` cover, and rejects their handshakes.
+  // Closes the connections whose remote certificates `revocations` cover, and rejects their handshakes. The revocations
+  // of earlier calls stay in force.
   virtual void set_revocations(std::vector<CertificateStamp> revocations) = 0;
   // Until this call, connections to the node's address are refused.
   virtual void start_listening() = 0;

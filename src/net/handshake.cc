@@ -1,5 +1,6 @@
 #include "net/handshake.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -67,13 +68,20 @@ std::string check_compatibility(const Hello& remote, ClusterId cluster_id, Repli
 
 void complete_connection(LinuxConnection& connection, const NetworkState& state, const std::optional<TlsHandshake>& tls,
                          Channel channel, ReplicaId remote_id, const std::optional<CertificateSubject>& subject) {
-  connection.set_info({.channel = channel,
-                       .remote_id = remote_id,
-                       .identity = subject ? subject->compute_identity() : 0,
-                       .has_observer_certificate = subject && subject->is_observer(),
-                       .has_learner_certificate = subject && subject->is_learner(),
-                       .withheld_roles = subject ? subject->get_withheld_roles() : std::uint8_t{0},
-                       .certificate = subject ? subject->get_stamp() : CertificateStamp()});
+  const auto lacks_role = [&](CertificateRole role) {
+    return subject && !subject->check_role(state.options.cluster_id, role).empty();
+  };
+  connection.set_info(
+      {.channel = channel,
+       .remote_id = remote_id,
+       .identity = subject ? subject->compute_identity() : 0,
+       .has_observer_certificate = subject && subject->is_observer(),
+       .has_learner_certificate = subject && subject->is_learner(),
+       .lacks_client_role = lacks_role(CertificateRole::kClient),
+       .lacks_archiver_role = lacks_role(CertificateRole::kSubscriber) || (subject && subject->is_consumer()),
+       .withheld_roles = subject ? subject->get_withheld_roles() : std::uint8_t{0},
+       .certificate = subject ? subject->get_stamp() : CertificateStamp()});
+  if (tls) connection.set_authority_id(get_remote_authority_id(tls->get_ssl()));
   // The other replicas see a learner's new certificate only in a new handshake.
   if (tls && channel == Channel::kPeer) connection.set_closing_flag(state.tls->find_promotion_flag(tls->get_ssl()));
 }
@@ -102,16 +110,36 @@ std::string check_permission(const Hello& request, const CertificateSubject& sub
       cluster_id, request.channel == Channel::kStream ? CertificateRole::kSubscriber : CertificateRole::kPeer);
 }
 
-// In plaintext, a node trusts only the users who can read its files anyway. The remote side must have accepted or
-// opened `connection`.
+// If `path` is missing, the owner of the nearest existing parent could create it.
+bool is_owned_by(std::filesystem::path path, uid_t user_id) {
+  struct stat status{};
+  for (; stat(path.c_str(), &status) != 0; path = path.parent_path()) {
+    if (path == path.parent_path()) return false;
+  }
+  return status.st_uid == user_id;
+}
+
+// In plaintext, a process trusts only the users who can change the nodes' files anyway. The remote side must have
+// accepted or opened `connection`.
 std::string check_remote_user(const NetworkState& state, const LinuxConnection& connection) {
-  if (state.tls != nullptr || state.options.insecure || state.options.node_id == 0) return {};
+  if (state.tls != nullptr || state.options.insecure) return {};
   const std::optional<uid_t> user_id = find_remote_user_id(connection.get_socket());
   if (user_id && (*user_id == 0 || *user_id == geteuid())) return {};
+  if (user_id && std::ranges::any_of(state.options.node_directories,
+                                     [&](const std::filesystem::path& path) { return is_owned_by(path, *user_id); })) {
+    return {};
+  }
   if (!user_id && has_input_ended(connection.get_socket())) throw Error(describe_closure(connection).error);
+  const std::string user = user_id ? std::to_string(*user_id) : "unknown";
+  if (state.options.node_id == 0) {
+    return fmt::format(
+        "user {} listens on that port, and without TLS only user {}, root and the owner of a data_directory may; "
+        "configure TLS, or set insecure = true",
+        user, geteuid());
+  }
   return fmt::format(
       "without TLS, node {} talks only to user {} and root, not to user {}; configure TLS, or set insecure = true",
-      state.options.node_id, geteuid(), user_id ? std::to_string(*user_id) : "unknown");
+      state.options.node_id, geteuid(), user);
 }
 
 }  // namespace

@@ -86,7 +86,7 @@ class NetworkThread final : public EventHandler {
     const OpensslCleanupGuard guard;
     if (has_openssl_cleanup_started()) return kNoDeadline;
     if (reload_at_ns_ <= now_ns) {
-      state_.tls->reload_changed_files();
+      state_.revocations.reload_files(*state_.tls);
       reload_at_ns_ = now_ns + kReloadIntervalNs;
     }
     return std::min(
@@ -148,7 +148,7 @@ class LinuxNetwork final : public Network {
   }
 
   void set_revocations(std::vector<CertificateStamp> revocations) override {
-    state_.revocations.set_revocations(std::move(revocations));
+    state_.revocations.add_revocations(revocations);
   }
 
   void start_listening() override {

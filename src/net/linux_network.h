@@ -28,6 +28,8 @@ struct LinuxNetworkOptions {
   std::optional<Address> listen_address;
   bool insecure = false;  // Allows plaintext outside loopback.
   std::optional<TlsFiles> tls;
+  // Without `tls` and `insecure`, the remote side must run as this user, as root, or as the owner of one of these.
+  std::vector<std::filesystem::path> node_directories;
   CertificateExpiries* certificate_expiries = nullptr;  // Optional, for a node. It outlives the Network.
   Nanoseconds handshake_timeout_ns = 5 * kSecond;
   // Incoming connections that have not finished the handshake. At the limit, a new one replaces the

@@ -27,6 +27,7 @@ NetworkState::NetworkState(LinuxNetworkOptions network_options)
     : options(std::move(network_options)), resolver(options.lookup_host) {
   if (options.tls) {
     tls = std::make_unique<TlsContext>(*options.tls, options.cluster_id, options.node_id, options.certificate_expiries);
+    revocations.load_files(*tls);
   }
   if (!options.listen_address) return;
   const Address& address = *options.listen_address;

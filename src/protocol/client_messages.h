@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "protocol/certificate_stamp.h"
 #include "protocol/frame.h"
 #include "protocol/membership.h"
 
@@ -92,5 +93,19 @@ struct LeaderNotice {
 
   bool operator==(const LeaderNotice&) const = default;
 };
+
+// In FrameHeader::reserved of a kWatchLeader: each LeaderNotice may be followed by NodeRevocations::get_stamps.
+inline constexpr std::uint16_t kAcceptsRevocationsFlag = 2;
+
+// The revoked certificates of the nodes that a client may dial.
+struct NodeRevocations {
+  std::array<CertificateStamp, 32> stamps{};
+  std::size_t count = 0;
+
+  [[nodiscard]] std::span<const CertificateStamp> get_stamps() const { return std::span(stamps).first(count); }
+  bool operator==(const NodeRevocations&) const = default;
+};
+inline constexpr std::size_t kMaxNoticeBytes = sizeof(LeaderNotice) + sizeof(NodeRevocations::stamps);
+static_assert(sizeof(ReplyHeader) + kMaxNoticeBytes <= kMaxReplyBytes);
 
 }  // namespace flatlog

@@ -40,6 +40,7 @@ ExternalFiles::ExternalFiles(const fs::path& config_path, ClusterId cluster_id, 
       membership_record(directory_record.native() + ".membership"),
       removal_record(directory_record.native() + ".removed"),
       seal_record(directory_record.native() + ".seal"),
+      revocation_record(directory_record.native() + ".revocations"),
       format_record(get_config_directory(config_path) / fmt::format(".formatted-{}-{}", cluster_id, id)) {}
 
 fs::path get_restore_intent_path(const fs::path& config_path) {

@@ -18,6 +18,7 @@ struct ExternalFiles {
   std::filesystem::path membership_record;  // Absent until the membership has changed.
   std::filesystem::path removal_record;     // Empty. It exists once the replica has learned of its removal.
   std::filesystem::path seal_record;        // Absent until the first seal.
+  std::filesystem::path revocation_record;  // Absent until the first revocation.
   // Empty, and beside `config_path`. It tells a replica whose volume is not mounted from one that is new.
   std::filesystem::path format_record;
 };

@@ -29,6 +29,7 @@
 #include "runtime/log_queue.h"
 #include "runtime/metrics_server.h"
 #include "runtime/process_memory.h"
+#include "runtime/revocation_keeper.h"
 #include "runtime/thread_runtime.h"
 
 namespace flatlog {
@@ -133,6 +134,11 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   take_format_marker_file(config_path, config, id, *marker);
   const std::unique_ptr<DirectoryRecordStore> record_store = open_directory_record_file(config_path, config, id);
   ConsensusRecords records(ExternalFiles(config_path, config.cluster_id, id), config, id, tasks);
+  std::optional<RevocationKeeper> revocations;
+  if (config.tls.is_enabled) {
+    const ExternalFiles files(config_path, config.cluster_id, id);
+    revocations.emplace(files.revocation_record, config, *published, tasks, *network);
+  }
   log_environment(node, cpu_map);
 
   LinuxClock clock;
@@ -169,6 +175,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   replica.recover();
   set_parallel_cpus({});
   records.check_last_index(replica.get_status().last_index);
+  if (revocations) revocations->check_last_index(replica.get_status().last_index);
   startup_signal_thread = {};
 
   populate_code_pages();
@@ -181,7 +188,7 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
       next_host_status_ns = clock.get_monotonic_ns() + kHostStatusIntervalNs;
     }
     if (signals.wait_for_signal(kExitCheckIntervalNs)) replica.request_shutdown();
-    replica.enforce_revocations();
+    if (revocations) revocations->update_revocations(replica);
     records.save_changes(published->membership_record.load(), clock.get_monotonic_ns());
   }
   log_message(LogLevel::kInfo, "replica {} exits", id);

@@ -120,6 +120,7 @@ Transport::Transport(const Config& config, std::string_view certificate_name)
         files.certificate_path.native(), certificate_name);
   }
   tls_ = std::make_unique<TlsContext>(files, cluster_id_, 0);
+  revocation_filter_.load_files(*tls_);
 }
 
 void Transport::check_host(const Address& address) const {
@@ -148,13 +149,15 @@ void Transport::check_server_address(const Address& address) const {
 void Transport::authenticate_client(ServiceConnection& connection) const {
   if (tls_) {
     connection.set_timeout(kHandshakeTimeoutNs);
-    for (; !has_revocations_; std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
+    for (; !accepts_clients_; std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
       if (connection.is_closed() || read_monotonic_ns() >= connection.deadline_ns_) {
         throw Error(
-            "a new directory accepts no client until it has been current, and so knows the revoked certificates");
+            "a new directory accepts no client until it has been current, and so knows the revoked certificates; nor "
+            "does an instance whose certificate the nodes have rejected");
       }
     }
     run_handshake(connection, tls_->create_ssl(), TlsSide::kAccepting);
+    if (!accepts_clients_) throw ConnectionFailure("the instance has stopped accepting clients");
   } else if (!is_insecure_) {
     check_remote_user(connection.socket_.get());
   }
@@ -203,20 +206,24 @@ void Transport::run_handshake(ServiceConnection& connection, SslPointer ssl, Tls
   const CertificateSubject subject = handshake.get_remote_subject();
   const std::string cause = subject.check_role(cluster_id_, CertificateRole::kSubscriber);
   if (!cause.empty()) throw Error(cause);
-  connection.registration_ = revocation_filter_.register_socket(connection.socket_.get(), subject.get_stamp());
+  connection.registration_ = revocation_filter_.register_socket(connection.socket_.get(), subject.get_stamp(),
+                                                                get_remote_authority_id(handshake.get_ssl()));
   if (revocation_filter_.is_revoked(subject.get_stamp())) {
     throw_error("the certificate {} is revoked", subject.get_display_name());
   }
   connection.tls_->enlarge_buffers();
 }
 
-void Transport::set_revocations(std::vector<CertificateStamp> revocations) {
-  revocation_filter_.set_revocations(std::move(revocations));
-  has_revocations_ = true;
+void Transport::add_revocations(std::span<const CertificateStamp> revocations) {
+  revocation_filter_.add_revocations(revocations);
+}
+
+void Transport::set_accepts_clients(bool accepts_clients) {
+  if (accepts_clients_.exchange(accepts_clients) && !accepts_clients) revocation_filter_.shut_down_all_sockets();
 }
 
 void Transport::reload_certificates() const {
-  if (tls_) tls_->reload_changed_files();
+  if (tls_) revocation_filter_.reload_files(*tls_);
 }
 
 }  // namespace flatlog::service

@@ -70,9 +70,10 @@ class Transport {
   // Throws Error.
   [[nodiscard]] std::unique_ptr<ServiceConnection> dial_server(const Address& address, Nanoseconds timeout_ns) const;
   void reload_certificates() const;
-  // Closes the connections of these certificates, and refuses new ones. With TLS, no client is accepted before the
-  // first call.
-  void set_revocations(std::vector<CertificateStamp> revocations);
+  // Closes the connections of these certificates, and refuses new ones.
+  void add_revocations(std::span<const CertificateStamp> revocations);
+  // With TLS, no client is accepted until this is called with true, and false closes all connections.
+  void set_accepts_clients(bool accepts_clients);
   [[nodiscard]] bool has_access_control() const { return tls_ || !is_insecure_; }
 
  private:
@@ -84,7 +85,7 @@ class Transport {
   std::string certificate_name_;
   std::unique_ptr<TlsContext> tls_;
   mutable RevocationFilter revocation_filter_;
-  std::atomic<bool> has_revocations_ = false;
+  std::atomic<bool> accepts_clients_ = false;
 };
 
 }  // namespace flatlog::service

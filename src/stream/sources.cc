@@ -54,7 +54,9 @@ void append_group(SourceList& sources, SourceList group, std::uint64_t random_se
 
 SourceList get_subscriber_sources(const Config& config, ReplicaId node_id, std::uint64_t random_seed,
                                   std::string_view site) {
-  if (node_id != 0) return {{.id = node_id, .address = config.get_node(node_id).address, .avoids_leader = false}};
+  if (node_id != 0)
+    return {
+        {.id = node_id, .address = config.get_node(node_id).address, .avoids_leader = false, .may_be_learner = true}};
   SourceList sources;
   const std::array groups = {get_configured_sources(config, /*is_observer=*/true),
                              get_configured_sources(config, /*is_observer=*/false)};

@@ -168,6 +168,11 @@ bool StreamConnection::finish_request() {
     if (result.status == DialStatus::kPending) return false;
     if (result.status == DialStatus::kRejected) throw_failure(DisconnectReason::kRejected, result.error);
     if (result.status != DialStatus::kConnected) throw_failure(DisconnectReason::kUnreachable, result.error);
+    const StreamFrameType type{request_.frame.type};
+    if (result.connection->get_info().has_learner_certificate && !source_.may_be_learner &&
+        (type == StreamFrameType::kSubscribe || type == StreamFrameType::kDownloadSnapshot)) {
+      throw_failure(DisconnectReason::kUnreachable, "it has a learner's certificate, so its log is not trusted");
+    }
     try {
       poller_ = network_.create_poller();
     } catch (const Error& error) {

@@ -236,6 +236,8 @@ void set_subject(X509& certificate, const std::filesystem::path& previous_path, 
       for (const CommandRole command_role : select_command_roles(request))
         add_subject_field(certificate, NID_organizationalUnitName, get_name(command_role));
     }
+    if (role == CertificateRole::kSubscriber && !request.is_archiver && request.name != get_name(role))
+      add_subject_field(certificate, NID_organizationalUnitName, kConsumerRoleName);
     add_subject_field(certificate, NID_commonName, request.name);
     return;
   }

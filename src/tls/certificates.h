@@ -26,6 +26,9 @@ inline constexpr const char* kObserverRoleName = "observer";
 // Beside the role peer, it withholds what only a voter may do.
 inline constexpr const char* kLearnerRoleName = "learner";
 
+// Beside the role subscriber, it withholds the archiver's reports.
+inline constexpr const char* kConsumerRoleName = "consumer";
+
 // Returns "peer", "client", "subscriber" or "admin".
 const char* get_name(CertificateRole role) noexcept;
 
@@ -74,6 +77,7 @@ struct CertificateRequest {
   int validity_days = 825;
   bool is_observer = false;  // Adds kObserverRoleName, also to a subject that is kept.
   bool is_learner = false;   // The same for kLearnerRoleName.
+  bool is_archiver = false;  // For kSubscriber. Otherwise, a name other than "subscriber" gets kConsumerRoleName.
   // For kClient. If it is empty, an existing client certificate keeps its subject, a new one with the name "client"
   // gets all, and any other gets kAuthorizer.
   std::set<CommandRole> command_roles;

@@ -65,6 +65,8 @@ bool CertificateSubject::is_observer() const { return std::ranges::count(roles_,
 
 bool CertificateSubject::is_learner() const { return std::ranges::count(roles_, kLearnerRoleName) > 0; }
 
+bool CertificateSubject::is_consumer() const { return std::ranges::count(roles_, kConsumerRoleName) > 0; }
+
 std::uint8_t CertificateSubject::get_withheld_roles() const {
   std::uint8_t withheld_roles = 0;
   bool names_role = false;

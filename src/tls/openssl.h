@@ -60,6 +60,7 @@ class CertificateSubject {
   }
   [[nodiscard]] bool is_observer() const;
   [[nodiscard]] bool is_learner() const;
+  [[nodiscard]] bool is_consumer() const;
   // Returns the bits of the command roles that it does not name. A client that names none has all, as in version 0.3.
   [[nodiscard]] std::uint8_t get_withheld_roles() const;
   [[nodiscard]] bool has_cluster_id(ClusterId cluster_id) const;

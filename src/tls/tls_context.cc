@@ -7,7 +7,9 @@
 #include <ctime>
 #include <utility>
 
+#include "base/bytes.h"
 #include "base/check.h"
+#include "base/checksum.h"
 #include "base/logging.h"
 #include "os/code_pages.h"
 #include "tls/openssl_cleanup.h"
@@ -30,13 +32,21 @@ std::int64_t get_chain_expiry_s(const STACK_OF(X509) & chain, int first_index) {
   return expiry_s;
 }
 
+AuthorityId compute_authority_id(const X509& certificate) {
+  const ASN1_BIT_STRING* key = X509_get0_pubkey_bitstr(&certificate);
+  return compute_checksum(std::as_bytes(std::span(ASN1_STRING_get0_data(key), ASN1_STRING_length(key))));
+}
+
 // Replaces OpenSSL's verification of a remote chain, with the same outcome.
 int verify_and_limit_session(X509_STORE_CTX* verifier, void* /*context*/) {
   const int result = X509_verify_cert(verifier);
   if (result != 1) return 0;
-  limit_session_lifetime(*static_cast<SSL*>(X509_STORE_CTX_get_ex_data(verifier, SSL_get_ex_data_X509_STORE_CTX_idx())),
-                         get_chain_expiry_s(*X509_STORE_CTX_get0_chain(verifier), 0));
-  return 1;
+  const auto* ssl = static_cast<SSL*>(X509_STORE_CTX_get_ex_data(verifier, SSL_get_ex_data_X509_STORE_CTX_idx()));
+  const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(verifier);
+  limit_session_lifetime(*ssl, get_chain_expiry_s(*chain, 0));
+  // A resumed session has no chain, but keeps this data.
+  const AuthorityId authority_id = compute_authority_id(*sk_X509_value(chain, sk_X509_num(chain) - 1));
+  return SSL_SESSION_set1_ticket_appdata(SSL_get_session(ssl), &authority_id, sizeof(authority_id));
 }
 
 // `chain` starts with the node's certificate.
@@ -61,6 +71,14 @@ void configure_protocol(SSL_CTX* context) {
 }
 
 }  // namespace
+
+AuthorityId get_remote_authority_id(const SSL& ssl) {
+  void* data = nullptr;
+  std::size_t size_bytes = 0;
+  SSL_SESSION_get0_ticket_appdata(SSL_get_session(&ssl), &data, &size_bytes);
+  if (size_bytes != sizeof(AuthorityId)) throw_error("the TLS session does not record the CA of its certificate");
+  return load_struct<AuthorityId>(Bytes(static_cast<const std::byte*>(data), size_bytes));
+}
 
 TlsContext::TlsContext(TlsFiles files, ClusterId cluster_id, ReplicaId node_id, CertificateExpiries* expiries)
     : files_(std::move(files)),
@@ -117,6 +135,17 @@ std::shared_ptr<const void> TlsContext::record_client_certificate(const SSL& ssl
 
 const std::atomic<bool>* TlsContext::find_promotion_flag(const SSL& ssl) const {
   return has_learner_certificate(*SSL_get_SSL_CTX(&ssl)) ? &is_promoted_ : nullptr;
+}
+
+std::set<AuthorityId> TlsContext::list_authority_ids() {
+  const std::scoped_lock lock(mutex_);
+  STACK_OF(X509)* certificates = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(context_.get()));
+  check_openssl(certificates != nullptr, "list the CAs of " + files_.ca_path.native());
+  std::set<AuthorityId> ids;
+  for (int index = 0; index < sk_X509_num(certificates); ++index)
+    ids.insert(compute_authority_id(*sk_X509_value(certificates, index)));
+  sk_X509_pop_free(certificates, X509_free);
+  return ids;
 }
 
 void TlsContext::reload_changed_files() {

@@ -12,6 +12,12 @@
 
 namespace flatlog {
 
+// A checksum of the public key of a CA in ca.pem.
+using AuthorityId = std::uint64_t;
+
+// Returns the CA that verified the remote certificate of `ssl`, whose handshake is complete, or of the resumed session.
+AuthorityId get_remote_authority_id(const SSL& ssl);
+
 // The TLS settings and certificates of one Network. Thread-safe, except for reload_changed_files.
 class TlsContext {
  public:
@@ -30,6 +36,9 @@ class TlsContext {
   // Returns null unless `ssl` presented a learner's certificate. The flag is true while the loaded one is not a
   // learner's.
   [[nodiscard]] const std::atomic<bool>* find_promotion_flag(const SSL& ssl) const;
+
+  [[nodiscard]] std::set<AuthorityId> list_authority_ids();
+  [[nodiscard]] std::filesystem::path get_directory() const { return files_.ca_path.parent_path(); }
 
   // Loads the files again if they differ from those in use. If they are invalid, logs why and keeps the previous ones
   // until a later call, since time alone can make a certificate valid. Established connections are not affected.

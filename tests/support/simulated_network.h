@@ -148,6 +148,7 @@ struct EndpointOptions {
   std::uint64_t identity = 0;      // ConnectionInfo::identity at the other side.
   ClusterId cluster_id = 0;        // A dial to another cluster, or to the wrong recipient, is rejected.
   CertificateStamp certificate;    // ConnectionInfo::certificate at the other side.
+  bool has_learner_certificate = false;
 };
 
 // The Network of one process. It outlives its pollers, dialers, listeners and connections; destroying

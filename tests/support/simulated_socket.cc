@@ -47,6 +47,7 @@ SimulatedSocket::SimulatedSocket(SimulatedEndpoint& endpoint, const EndpointOpti
       delivery_timer_(network_.scheduler_, [this] { deliver_segments(); }),
       reset_timer_(network_.scheduler_, [this] { reset_connection(); }) {
   info_.certificate = remote.certificate;
+  info_.has_learner_certificate = remote.has_learner_certificate;
   info_.max_segment_bytes = network_.conditions_.max_segment_bytes;
   network_.sockets_.push_back(this);
 }

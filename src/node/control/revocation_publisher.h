@@ -4,7 +4,9 @@
 #include <atomic>
 #include <vector>
 
+#include "base/seqlock.h"
 #include "io/network.h"
+#include "protocol/client_messages.h"
 #include "protocol/operator_records.h"
 
 namespace flatlog {
@@ -29,14 +31,21 @@ class RevocationPublisher {
   void enforce_revocations(Network& network) {
     const Index index = stored_index_;
     if (index == enforced_index_) return;
-    std::vector<CertificateStamp> revocations;
-    for (const Slot& slot : std::span(slots_).first(count_)) revocations.push_back({slot.name_hash, slot.start_time_s});
-    network.set_revocations(std::move(revocations));
+    network.set_revocations(copy_revocations());
     enforced_index_ = index;
   }
 
   // Any thread.
   [[nodiscard]] Index get_enforced_index() const { return enforced_index_; }
+  [[nodiscard]] std::vector<CertificateStamp> copy_revocations() const {
+    std::vector<CertificateStamp> revocations;
+    for (const Slot& slot : std::span(slots_).first(count_)) revocations.push_back({slot.name_hash, slot.start_time_s});
+    return revocations;
+  }
+
+  // The thread that owns the Replica stores these; any thread loads them.
+  Seqlock<NodeRevocations> node_revocations;
+  std::atomic<bool> is_outdated = false;  // The node started without a log, and has not been current since.
 
  private:
   struct Slot {

@@ -144,6 +144,7 @@ std::size_t ClientAgent::accept_connection(Nanoseconds now_ns) {
   Slot& slot = slots_[free_slots_.pop()];
   slot.identity = connection->get_info().identity;
   slot.withheld_roles = connection->get_info().withheld_roles;
+  slot.lacks_client_role = connection->get_info().lacks_client_role;
   slot.is_admin = connection->get_info().channel == Channel::kAdmin;
   slot.token = shared_.connections.get_token(get_channel_slot_index(slot));
   slot.connection = std::move(connection);
@@ -201,8 +202,11 @@ void ClientAgent::close_connection(Slot& slot) {
 }
 
 std::size_t ClientAgent::refresh_notice(Nanoseconds now_ns) {
-  if (const std::uint64_t version = replica_.published.leader_notice.get_version(); version != notice_version_) {
+  const Seqlock<NodeRevocations>& revocations = replica_.tasks.revocations.node_revocations;
+  if (const std::uint64_t version = replica_.published.leader_notice.get_version() + revocations.get_version();
+      version != notice_version_) {
     notice_version_ = version;
+    revocations_ = revocations.load();
     const bool was_serving = std::exchange(notice_, replica_.published.leader_notice.load()).is_serving != 0;
     const Nanoseconds delay_ns = was_serving || notice_.is_serving != 0 ? 0 : kFollowerNoticeDelayNs;
     notice_time_ns_ = std::min(notice_time_ns_, now_ns + delay_ns);
@@ -223,7 +227,16 @@ void ClientAgent::queue_notice(Slot& slot) {
   read_time_ns_ = replica_.clock.get_monotonic_ns();
   const RequestHeader request{.frame = make_frame_header(RequestType::kWatchLeader, 0),
                               .sequence = slot.watch_sequence};
-  answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(notice_));
+  answer_watch_request(slot, request);
+}
+
+void ClientAgent::answer_watch_request(Slot& slot, const RequestHeader& request) {
+  const Bytes stamps = slot.accepts_revocations ? std::as_bytes(revocations_.get_stamps()) : Bytes();
+  if (stamps.empty()) return answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(notice_));
+  std::array<std::byte, kMaxNoticeBytes> payload;
+  store_struct(payload, notice_);
+  copy_bytes(std::span(payload).subspan(sizeof(notice_)), stamps);
+  answer_request(slot, request, Status::kOk, Reason::kNone, std::span(payload).first(sizeof(notice_) + stamps.size()));
 }
 
 std::size_t ClientAgent::read_requests(Nanoseconds now_ns) {
@@ -290,7 +303,7 @@ void ClientAgent::handle_request(Slot& slot, Bytes frame) {
   if (type == RequestType::kCommand || type == RequestType::kQuery) request_count_.add();
   if (!rule.is_known || payload.size() != rule.payload_size_bytes.value_or(payload.size())) {
     answer_request(slot, request, Status::kInvalidRequest, Reason::kMalformedFrame);
-  } else if (rule.needs_admin && !slot.is_admin) {
+  } else if (rule.needs_admin ? !slot.is_admin : rule.needs_leader && slot.lacks_client_role) {
     answer_request(slot, request, Status::kInvalidRequest, Reason::kPermissionDenied);
   } else if (rule.needs_leader && notice_.is_serving == 0) {
     answer_request(slot, request, Status::kNotLeader, Reason::kNone);
@@ -301,7 +314,8 @@ void ClientAgent::handle_request(Slot& slot, Bytes frame) {
     if (!slot.is_admitted && !slot.is_admin) excess_.record_watch(get_index(slot));
     slot.is_watching = true;
     slot.watch_sequence = request.sequence;
-    answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(notice_));
+    slot.accepts_revocations = (request.frame.reserved & kAcceptsRevocationsFlag) != 0;
+    answer_watch_request(slot, request);
   } else if (type == RequestType::kOpenDatagramChannel) {
     open_datagram_channel(slot, request, payload);
   } else if (type == RequestType::kGetStatus) {

@@ -71,11 +71,13 @@ class ClientAgent final : public Agent {
     Nanoseconds last_read_ns = 0;
     bool is_paused = false;  // Not in the poller, because of flow control.
     bool is_admin = false;
+    bool lacks_client_role = false;  // It may send no command, query or session request.
     std::uint8_t withheld_roles = 0;
     bool is_admitted = false;  // Any other client connection gets kBusy for the requests that need a leader.
     bool is_queued = false;    // In ready_slots_ or blocked_slots_.
     bool has_datagram_channel = false;
     bool is_watching = false;
+    bool accepts_revocations = false;
     bool is_notice_due = false;  // The notice has changed since the last one in `output`.
     Sequence watch_sequence = 0;
     Nanoseconds channel_budget_time_ns = 0;  // When its token bucket for opening datagram channels is full again.
@@ -97,6 +99,7 @@ class ClientAgent final : public Agent {
   void close_connection(Slot& slot);
   std::size_t refresh_notice(Nanoseconds now_ns);
   void queue_notice(Slot& slot);
+  void answer_watch_request(Slot& slot, const RequestHeader& request);
 
   std::size_t read_requests(Nanoseconds now_ns);
   void read_connection(Slot& slot);
@@ -135,6 +138,7 @@ class ClientAgent final : public Agent {
   MutableBytes input_buffer_;
   MutableBytes output_buffer_;
   LeaderNotice notice_;
+  NodeRevocations revocations_;
   Nanoseconds notice_time_ns_ = kNoDeadline;  // When the watchers get it.
   std::uint64_t notice_version_ = 0;
   bool has_read_backlog_ = false;       // The last poll read kMaxReadsPerPoll connections.

@@ -38,7 +38,7 @@ void ScriptedReplica::announce_leader(Term term, ReplicaId leader_id) {
   notice_ = {term, leader_id, leader_id == id_ ? 1U : 0U, log_.membership};
   const RequestHeader request{make_frame_header(RequestType::kWatchLeader, sizeof(RequestHeader))};
   for (auto& [number, client] : clients_) {
-    if (client.is_watching) send_reply(client.connection, request, {}, view_bytes(notice_));
+    if (client.is_watching) send_reply(client.connection, request, {}, encode_notice());
   }
   serve_requests();
 }
@@ -83,7 +83,7 @@ void ScriptedReplica::answer_request(ClientConnection& client, const RequestHead
     }
   } else if (type == RequestType::kWatchLeader) {
     client.is_watching = true;
-    send_reply(client.connection, request, {}, view_bytes(notice_));
+    send_reply(client.connection, request, {}, encode_notice());
   } else if (type == RequestType::kGetStatus) {
     const ReplicaStatus status{.id = id_, .leader_id = notice_.leader_id, .membership = log_.membership};
     send_reply(client.connection, request, {}, view_bytes(status));
@@ -127,6 +127,13 @@ Index ScriptedReplica::apply_command(const RequestHeader& request, Bytes payload
   if (is_new) log_.commands.push_back(copy_text(payload));
   CHECK(log_.commands[item->second - 1] == copy_text(payload));
   return item->second;
+}
+
+std::vector<std::byte> ScriptedReplica::encode_notice() const {
+  std::vector<std::byte> payload;
+  for (const Bytes part : {view_bytes(notice_), std::as_bytes(std::span(revocations_))})
+    std::ranges::copy(part, std::back_inserter(payload));
+  return payload;
 }
 
 }  // namespace flatlog

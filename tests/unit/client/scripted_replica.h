@@ -47,6 +47,8 @@ class ScriptedReplica {
 
   void serve_requests(Nanoseconds timeout_ns = 0);
   void announce_leader(Term term, ReplicaId leader_id);
+  // For the later notices.
+  void set_revocations(std::vector<CertificateStamp> revocations) { revocations_ = std::move(revocations); }
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
   void set_request_interval(Nanoseconds interval_ns) { request_interval_ = encode_request_interval(interval_ns); }
   void set_closes_new_connections(bool closes) { closes_new_connections_ = closes; }
@@ -74,6 +76,7 @@ class ScriptedReplica {
   bool read_requests(std::uint64_t number, ClientConnection& client);
   void answer_request(ClientConnection& client, const RequestHeader& request, Bytes payload);
   void answer_as_leader(ClientConnection& client, const RequestHeader& request, Bytes payload);
+  [[nodiscard]] std::vector<std::byte> encode_notice() const;
   Index apply_command(const RequestHeader& request, Bytes payload);
 
   ReplicaId id_;
@@ -83,6 +86,7 @@ class ScriptedReplica {
   std::map<std::uint64_t, ClientConnection> clients_;
   std::uint64_t accepted_count_ = 0;
   LeaderNotice notice_;
+  std::vector<CertificateStamp> revocations_;
   std::uint16_t request_interval_ = 0;
   bool is_paused_ = false;
   bool closes_new_connections_ = false;

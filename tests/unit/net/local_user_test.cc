@@ -45,6 +45,27 @@ TEST_F(LocalUserTest, InsecureAdmitsAnotherUser) {
   EXPECT_EQ(exchange_hellos(kOtherUserId).error_size_bytes, 0);
 }
 
+TEST_F(LocalUserTest, ClientAcceptsAnotherUserOnlyAsTheOwnerOfADataDirectory) {
+  const FileDescriptor listener = bind_socket(address_);
+  listen_on_socket(listener.get(), address_);
+  LinuxNetworkOptions options = make_dialer_options();
+  options.node_directories = {directory_.get_path() / "replica-1"};
+  for (const uid_t owner_id : {uid_t{0}, kOtherUserId}) {
+    ASSERT_EQ(chown(directory_.get_path().c_str(), owner_id, 0), 0);
+    const std::unique_ptr<Dialer> dialer = add_network(options).create_dialer();
+    dialer->start_dial(address_, Channel::kClient, 1);
+    FileDescriptor accepted;
+    setfsuid(kOtherUserId);
+    EXPECT_TRUE(
+        wait_until([&] { return (accepted = FileDescriptor(accept(listener.get(), nullptr, nullptr))).is_open(); }));
+    setfsuid(0);
+    send_to_socket(accepted.get(),
+                   view_bytes(Hello{.channel = Channel::kClient, .cluster_id = kClusterId, .sender_id = 1}));
+    const DialOutcome outcome = wait_dial(*dialer);
+    EXPECT_EQ(outcome.status, owner_id == 0 ? DialStatus::kRejected : DialStatus::kConnected) << outcome.error;
+  }
+}
+
 TEST_F(LocalUserTest, ClosedSocketDoesNotPassForRoot) {
   const FileDescriptor listener = bind_socket(address_);
   listen_on_socket(listener.get(), address_);

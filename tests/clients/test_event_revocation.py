@@ -1,0 +1,67 @@
+"""An event server after changes of the certificates that it cannot read in the log."""
+
+import shutil
+import socket
+import ssl
+import subprocess
+
+import pytest
+from local_cluster import EXECUTABLE, TIMEOUT_S, wait_until
+from test_history import fetch_page, start_history
+
+
+@pytest.fixture
+def instance(start_cluster, create_instance):
+    cluster = start_cluster(tls="true")
+    cluster.run("admin", "issue-certificate", "--name", "events", "--role", "subscriber", "--host", "127.0.0.1")
+    cluster.run("admin", "issue-certificate", "--name", "reports", "--role", "subscriber")
+    return start_history(create_instance(cluster))
+
+
+def create_context(instance, name):
+    directory = instance.cluster.config_path.parent / "tls"
+    context = ssl.create_default_context(cafile=directory / "ca.pem")
+    context.load_cert_chain(directory / f"{name}.pem", directory / f"{name}.key")
+    return context
+
+
+def is_served(instance, context):
+    try:
+        return fetch_page(instance, "/accounts/1", context)[0] == 200
+    except OSError:
+        return False
+
+
+def test_instance_with_a_revoked_certificate_serves_nobody_until_it_is_current(instance, tmp_path_factory):
+    cluster = instance.cluster
+    leaked_context, other_context = create_context(instance, "subscriber"), create_context(instance, "reports")
+    assert is_served(instance, leaked_context)
+    instance.stop()
+    # The operator has another tls_directory, so the instance does not get the file that the command writes.
+    operator_directory = tmp_path_factory.mktemp("operator")
+    shutil.copytree(cluster.config_path.parent / "tls", operator_directory / "tls")
+    shutil.copy(cluster.config_path, operator_directory)
+    subprocess.run([EXECUTABLE, "admin", "revoke", "--name", "subscriber", "--config", "cluster.toml"],
+                   cwd=operator_directory, check=True)
+
+    start_history(instance)
+    assert not is_served(instance, leaked_context)
+    instance.stop()
+    cluster.run("admin", "issue-certificate", "--name", "subscriber")
+    start_history(instance)
+    wait_until(lambda: is_served(instance, other_context))
+    assert not is_served(instance, leaked_context)
+
+
+def test_removal_of_the_ca_closes_open_connections(instance):
+    cluster = instance.cluster
+    host, port = instance.address.split(":")
+    context = create_context(instance, "reports")
+    connection = socket.create_connection((host, int(port)), TIMEOUT_S)
+    with context.wrap_socket(connection, server_hostname=host) as connection:
+        cluster.run("admin", "add-ca")
+        cluster.run("admin", "issue-certificate", "--all")
+        cluster.run("admin", "remove-old-cas")
+        assert connection.recv(1) == b""
+    context = create_context(instance, "reports")
+    wait_until(lambda: is_served(instance, context))
