@@ -1,8 +1,10 @@
 // What a replica can do before it has a voter's certificate.
+#include "client/admin_client.h"
 #include "client/endpoint.h"
 #include "cluster/test_cluster.h"
 #include "net/linux_network.h"
 #include "os/linux_clock.h"
+#include "protocol/peer_messages.h"
 #include "stream/stream_connection.h"
 
 namespace flatlog::cluster_test {
@@ -88,6 +90,39 @@ TEST_F(LearnerCertificateTest, FetcherReadsNoLogOfALearner) {
   offers.store_connection(std::move(offer), kNoDeadline);
   EXPECT_THAT([&] { read_frame(4); },
               testing::ThrowsMessage<StreamFailure>(testing::HasSubstr("learner's certificate")));
+}
+
+TEST_F(LearnerCertificateTest, SubscriberReadsALearnerOnlyIfItNamesThatNode) {
+  const std::string index = cluster_.deposit_amount(1, 5).at("index").dump();
+  issue_certificate();
+  start_learner();
+  for (const ReplicaId id : {1, 2, 3}) cluster_.get_nodes().kill_node(id);
+  EXPECT_THAT(cluster_.run_command({"tail", "--from", index, "--to", index, "--timeout-ms", "2000"}),
+              FailsWith("learner's certificate"));
+  EXPECT_THAT(cluster_.run_command({"tail", "--from", index, "--to", index, "--replica", "4"}), Succeeds());
+}
+
+TEST_F(LearnerCertificateTest, FeatureLevelOfALearnerPreventsNoRevocation) {
+  issue_certificate();
+  cluster_.run_request({"admin", "add-learner", "--replica", "4"});
+  const ReplicaId leader_id = cluster_.wait_for_leader();
+  const std::unique_ptr<Network> network =
+      create_linux_network(make_node_network_options(cluster_.get_nodes().get_config(), 4));
+  const std::unique_ptr<Dialer> dialer = network->create_dialer();
+  dialer->start_dial(cluster_.get_node(leader_id).address, Channel::kPeer, leader_id);
+  ConnectionPointer connection;
+  wait_until("the connection", [&] { return (connection = dialer->poll_dial().connection) != nullptr; });
+  const AppendResponse response{
+      .header = {.frame = make_frame_header(PeerMessageType::kAppendResponse, sizeof(response)),
+                 .incarnation_id = 5,
+                 .feature_level = kMinPeerFeatureLevel}};
+  const std::unique_ptr<Network> admin_network = create_client_network(cluster_.get_nodes().get_config(), "admin");
+  AdminClient admin(cluster_.get_nodes().get_config(), *admin_network, clock_);
+  wait_until("the leader's record of the frame", [&] {
+    connection->write_bytes(view_bytes(response));
+    return admin.get_status(leader_id, kTimeoutNs).status.peers.at(3).is_answering != 0;
+  });
+  cluster_.run_request({"admin", "revoke", "--name", "node-4"});
 }
 
 }  // namespace

@@ -3,8 +3,13 @@
 
 #include <fstream>
 
+#include "client/admin_client.h"
+#include "client/endpoint.h"
 #include "cluster/deposit_load.h"
 #include "cluster/test_cluster.h"
+#include "net/revocation_file.h"
+#include "os/linux_clock.h"
+#include "provision/external_files.h"
 #include "tls/certificates.h"
 
 namespace flatlog::cluster_test {
@@ -64,6 +69,19 @@ class RevocationTest : public testing::Test {
     }
   }
 
+  // Runs the command on the operator's machine, so that no other process reads the file that it writes.
+  void revoke_remotely(const std::string& name) const {
+    ASSERT_EQ(run_step(fmt::format("flatlog admin revoke --config cluster.toml --name {} --timeout-ms 60000", name)),
+              0);
+  }
+
+  // Returns once the node listens.
+  void start_without_data(ReplicaId id) {
+    fs::remove_all(cluster.get_node(id).data_directory);
+    cluster.get_nodes().start_node(id);
+    wait_until("the port", [&] { return LoopbackSocket().connect_to_port(cluster.get_node(id).address.port); });
+  }
+
   CommandResult read_balance_as(const std::string& name) const {
     return cluster.run_command({"ledger", "balance", "--account", "1", "--certificate", name});
   }
@@ -95,7 +113,6 @@ TEST_F(RevocationTest, DocumentedProcedureRevokesOldKeysAndKeepsRolesAndSessions
   ASSERT_EQ(run_step(steps[2]), 0);
   install_files({"ca.pem"});
   EXPECT_THAT(read_balance_as("gateway-7"), testing::AnyOf(FailsWith("CA"), FailsWith("unknown ca")));
-  for (const ReplicaId id : {1, 2, 3}) cluster.restart_node(id);
 
   load.wait_for_acknowledgements(100);
   expect_consistent_state(cluster, load.finish_load(), 3);
@@ -115,7 +132,7 @@ TEST_F(RevocationTest, CommandEndsOpenConnectionsAndOutlastsARestart) {
   subscriber.wait_for_output("deposit");
   DepositLoad load(cluster);
 
-  for (const char* name : {"gateway-7", "subscriber"}) cluster.run_request({"admin", "revoke", "--name", name});
+  for (const char* name : {"gateway-7", "subscriber"}) revoke_remotely(name);
   try {
     EXPECT_NE(send_command(), Status::kOk);
   } catch (const Error& error) {
@@ -158,6 +175,36 @@ TEST_F(RevocationTest, CommandRevokesEarlierCertificatesAndSparesThoseInUse) {
   EXPECT_THAT(read_balance_as("gateway-7"), Succeeds());
 }
 
+TEST_F(RevocationTest, ReplicaWithoutDataOrLeaderStillRefusesTheCertificate) {
+  revoke_remotely("subscriber");
+  cluster.get_nodes().stop_nodes();
+  start_without_data(1);
+  EXPECT_THAT(cluster.run_command({"tail", "--replica", "1", "--from", "1"}), FailsWith("is revoked"));
+}
+
+TEST_F(RevocationTest, ClientRefusesARevokedNodeOnTheReportsOfTheOthersOrByTheFile) {
+  cluster.get_nodes().kill_node(3);
+  cluster.wait_for_leader();
+  revoke_remotely("node-3");
+  cluster.get_nodes().start_node(3);
+  const Config& config = cluster.get_nodes().get_config();
+  const std::unique_ptr<Network> network = create_client_network(config, "admin");
+  LinuxClock clock;
+  AdminClient client(config, *network, clock);
+  wait_until("an answer of node 3",
+             [&] { return client.get_status(3, kSecond).reachability == Reachability::kAnswered; });
+  // The search for the leader reads the reports.
+  wait_until("the refusal of node 3", [&] {
+    client.send_to_leader(RequestType::kGetStatus, {}, kSecond);
+    return client.get_status(3, kSecond).error.find("is revoked") != std::string::npos;
+  });
+
+  const auto read_status = [&] { return cluster.get_node_status(3).dump(); };
+  EXPECT_THAT(read_status(), testing::Not(testing::HasSubstr("is revoked")));
+  install_file("revocations", "revocations");
+  EXPECT_THAT(read_status(), testing::HasSubstr("is revoked"));
+}
+
 TEST_F(RevocationTest, IssuesWithCaThatWasAppendedByHand) {
   const TemporaryDirectory other;
   create_certificate_authority(other.get_path(), cluster.get_nodes().get_config().cluster_id);
@@ -175,6 +222,36 @@ TEST_F(RevocationTest, NodeNameWithoutATableGetsNoCertificate) {
   const Arguments arguments = {"admin",   "issue-certificate", "--name",
                                "node-17", "--config",          operator_directory.get_path() / "cluster.toml"};
   EXPECT_THAT(run_flatlog(arguments), FailsWith("no node has that id"));
+}
+
+TEST(NewNodeTest, WithholdsItsLogUntilItHasBeenCurrent) {
+  TestCluster cluster({.init_arguments = {"--tls"}});
+  LocalCluster& nodes = cluster.get_nodes();
+  const fs::path record_path =
+      ExternalFiles(cluster.get_config_path(), nodes.get_config().cluster_id, 1).revocation_record;
+  const auto is_outdated = [&] { return RevocationFile(record_path).is_outdated(); };
+  nodes.format_replicas();
+  nodes.start_node(1);
+  wait_until("the mark of a new node", is_outdated);
+  nodes.start_nodes();
+  const Index index = cluster.deposit_amount(1, 5).at("index");
+  cluster.deposit_amount(1, 5);  // It records the commit of the first.
+  cluster.wait_for_convergence();
+  wait_until("the end of the mark",
+             [&] { return !is_outdated() && cluster.get_node_status(1).at("durable_index") > index; });
+
+  const auto read_deposit = [&] {
+    const std::string text = std::to_string(index);
+    return cluster.run_command({"tail", "--replica", "1", "--from", text, "--to", text, "--timeout-ms", "1000"}).output;
+  };
+  // As after a restart in the middle of a rebuild.
+  for (const ReplicaId id : {1, 2, 3}) nodes.kill_node(id);
+  RevocationFile(record_path).set_outdated(true);
+  nodes.start_node(1);
+  wait_until("the entry", [&] { return cluster.get_node_status(1).at("commit_index") >= index; });
+  EXPECT_EQ(read_deposit(), "");
+  nodes.start_node(2);
+  wait_until("the deposit", [&] { return !read_deposit().empty(); });
 }
 
 }  // namespace

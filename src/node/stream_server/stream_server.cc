@@ -13,6 +13,7 @@
 #include "node/control/node_prober.h"
 #include "node/control/removal_monitor.h"
 #include "node/control/seal_monitor.h"
+#include "node/stream_server/consumer_access.h"
 #include "node/stream_server/frame_sender.h"
 #include "node/stream_server/offer_sender.h"
 
@@ -301,6 +302,7 @@ class LiveTask final : public ConsumerTask {
       refuse_request(round, consumer);
       return Outcome::kWaiting;
     }
+    if (!check_access(get_replica(), round, consumer)) return Outcome::kWaiting;
     if (consumer.is_snapshot_download() || consumer.is_salvage()) return Outcome::kNeedsOtherTask;
     if (removal_monitor_.try_answer_request(round, consumer) || seal_monitor_.try_answer_request(round, consumer) ||
         node_prober_.try_answer_request(round, consumer)) {
