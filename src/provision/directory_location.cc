@@ -81,7 +81,7 @@ DirectoryLocation::DirectoryLocation(const fs::path& config_path, const Config& 
       data_(node.data_directory),
       snapshots_(node.snapshot_directory),
       directory_hash_(compute_directory_hash(data_.path)),
-      inode_hash_(compute_text_checksum(describe_inode(data_.path))),
+      inode_hash_(compute_inode_hash(data_.path)),
       mount_point_hash_(compute_mount_point_hash(data_.path)),
       is_local_cluster_(is_local_cluster(config_path, config, node)) {}
 
@@ -142,6 +142,8 @@ void DirectoryLocation::check_join(const SavedLocations& saved) const {
 void DirectoryLocation::remove_join_mark() const {
   if (unlink((data_.path / kJoinMarkName).c_str()) == 0) sync_directory_entries(data_.path);
 }
+
+std::uint64_t compute_inode_hash(const fs::path& directory) { return compute_text_checksum(describe_inode(directory)); }
 
 void save_join_mark(const fs::path& data_directory, JoinMark mark) {
   create_private_directory(data_directory);

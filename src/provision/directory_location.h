@@ -91,6 +91,9 @@ class DirectoryLocation {
   bool is_local_cluster_;
 };
 
+// Differs in each copy of `directory`, and after a rename.
+std::uint64_t compute_inode_hash(const std::filesystem::path& directory);
+
 // Durably allows one rebuild in `data_directory`, which it creates if that is missing.
 void save_join_mark(const std::filesystem::path& data_directory, JoinMark mark = JoinMark::kJoin);
 

@@ -32,6 +32,7 @@ class DirectoryRecordFile final : public DirectoryRecordStore {
   [[nodiscard]] std::string get_path() const override { return path_; }
   [[nodiscard]] std::uint64_t get_directory_hash() const override { return location_.get_directory_hash(); }
   [[nodiscard]] std::uint64_t get_inode_hash() const override { return location_.get_inode_hash(); }
+  [[nodiscard]] std::uint64_t get_state_inode_hash() const override { return state_inode_hash_; }
 
   [[nodiscard]] std::optional<DirectoryRecord> load_record() const override {
     RecordBytes bytes{};
@@ -91,6 +92,7 @@ class DirectoryRecordFile final : public DirectoryRecordStore {
   }
 
   std::filesystem::path path_;
+  std::uint64_t state_inode_hash_ = compute_inode_hash(path_.parent_path());
   RebuildRecordFiles rebuild_files_;
   DirectoryLocation location_;
 };

@@ -101,8 +101,6 @@ struct StorageStatistics {
   std::atomic<Nanoseconds> last_rollover_time_ns = 0;
   // Reads that found the newest snapshot, or an entry above it, corrupt. A newer snapshot repairs both.
   std::atomic<std::uint64_t> corrupt_read_count = 0;
-  // Periodic checks that found such a file while a snapshot was being written, and so requested no further one.
-  std::atomic<std::uint64_t> deferred_repair_count = 0;
   Counter rollover_count;
   // These change with every write, and admission reads the fields above for every group of requests.
   alignas(kCacheLineBytes) Counter written_bytes;  // Padding included.

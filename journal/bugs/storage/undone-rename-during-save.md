@@ -6,9 +6,9 @@
 
 **Cause.** The log writer noticed the rename, but only the periodic check clears that state, and a save [postponed it](snapshot-deleted-during-save.md).
 
-**Fix.** The check always runs, and the first commit followed after 0.5 s. A save also stops pausing once a check finds a corrupt file, since the node counts toward no commit until a snapshot repairs that.
-A first version did so for any deleted file, which made a rename cost an unpaced save that repaired nothing.
+**Fix.** The check always runs, and the first commit followed after 0.5 s. Ending the save's pauses while a file is deleted or corrupt was built and removed: the check alone
+keeps the promise, and a save at full speed competes with the log of any replica on that disk.
 
-**Cost.** A repair's save runs at the disk's full speed.
+**Cost.** None.
 
-**Tests.** `FilesDuringSaveScenario.RenameIsReportedAndEndsWhenItIsUndone`, `CorruptLogEndsThePausesOfTheSave`.
+**Tests.** `FilesDuringSaveScenario.RenameIsReportedAndEndsWhenItIsUndone`.

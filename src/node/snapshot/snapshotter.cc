@@ -207,13 +207,8 @@ Snapshotter::WrittenSnapshot Snapshotter::write_content() {
       requested_index > previous_attempted_index ? requested_index : 0, previous_size_bytes == 0 && !has_aborted_view_);
   const EntryId last_id = state.read_applied_id(*view);
   attempted_index_ = last_id.index;
-  const StorageStatistics& statistics = replica_.storage.get_statistics();
-  const auto is_urgent = [&, start_count = statistics.deferred_repair_count.load()] {
-    // The node counts toward no commit until this save has repaired a corrupt file.
-    const bool is_repair = has_unrestorable_file_ && statistics.deferred_repair_count != start_count;
-    return is_repair || has_aborted_view_ || is_pause_requested_ || source_.is_urgent();
-  };
-  SnapshotPacer pacer(replica_.clock, statistics, replica_.config.snapshot_bytes_per_s,
+  const auto is_urgent = [this] { return has_aborted_view_ || is_pause_requested_ || source_.is_urgent(); };
+  SnapshotPacer pacer(replica_.clock, replica_.storage.get_statistics(), replica_.config.snapshot_bytes_per_s,
                       previous_size_bytes + size_bytes, is_urgent);
   ProgressLog progress = create_progress_log(replica_, "saves a snapshot", 0);
   std::unique_ptr<SnapshotWriter> writer = store.create_writer([&](std::size_t chunk_bytes) {

@@ -81,6 +81,8 @@ bool may_be_incomplete_copy(const DirectoryContents& contents, const DirectoryRe
   const auto run = read_side_record<RunRecord>(contents.log_disk, contents.metadata.get_identity());
   if (run.write_generation != metadata.write_generation || run.inode_hash == record_store.get_inode_hash())
     return false;
+  // A record that was copied with the directory says as little as a missing one.
+  if (run.state_inode_hash != record_store.get_state_inode_hash()) return false;
   const MarkerState& marker = run.final_marker;
   return marker.incarnation_id == 0 || marker.metadata_sequence > metadata.sequence ||
          marker.log_position > find_covered_end(contents, marker.log_position, marker.get_last_index());

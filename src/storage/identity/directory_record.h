@@ -48,6 +48,8 @@ class DirectoryRecordStore {
   [[nodiscard]] virtual std::uint64_t get_directory_hash() const = 0;
   // The same without the filesystem's id, which a reboot can change.
   [[nodiscard]] virtual std::uint64_t get_inode_hash() const = 0;
+  // The same for the directory that holds the record.
+  [[nodiscard]] virtual std::uint64_t get_state_inode_hash() const = 0;
   // Returns nullopt if none was saved, and a record that matches no directory if it is corrupt.
   [[nodiscard]] virtual std::optional<DirectoryRecord> load_record() const = 0;
   // Replaces the record atomically and durably. Throws Error.

@@ -30,6 +30,7 @@ void RunRecorder::save_run_record(const MarkerState& final_marker) {
   save_side_record(devices_.log_disk, metadata_.get_identity(),
                    RunRecord{.write_generation = run_.start_record.write_generation,
                              .inode_hash = devices_.directory_record_store->get_inode_hash(),
+                             .state_inode_hash = devices_.directory_record_store->get_state_inode_hash(),
                              .final_marker = final_marker});
 }
 

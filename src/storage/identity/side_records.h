@@ -36,6 +36,7 @@ struct RunRecord {
   RecordPrefix prefix;
   std::uint64_t write_generation = 0;  // Of that run. A version before 0.5 leaves an obsolete record.
   std::uint64_t inode_hash = 0;        // DirectoryRecordStore::get_inode_hash in that run.
+  std::uint64_t state_inode_hash = 0;  // DirectoryRecordStore::get_state_inode_hash in that run.
   MarkerState final_marker;            // At its clean stop. Until then the incarnation id is 0.
 };
 

@@ -263,8 +263,7 @@ std::string SnapshotSlots::find_deleted_file() const {
 }
 
 void SnapshotSlots::request_repair() const {
-  if (statistics_ != nullptr)
-    ++(writer_count_ == 0 ? statistics_->corrupt_read_count : statistics_->deferred_repair_count);
+  if (statistics_ != nullptr && writer_count_ == 0) ++statistics_->corrupt_read_count;
 }
 
 bool SnapshotSlots::is_newest_truncated() const {

@@ -1,6 +1,5 @@
 // Files that lose their paths while a slow save runs.
 #include "simulation/scenarios/scenario.h"
-#include "storage/disk_format.h"
 
 namespace flatlog {
 namespace {
@@ -37,19 +36,11 @@ TEST_F(FilesDuringSaveScenario, DeletedSnapshotsAreCopiedBackAndTheSaveContinues
   EXPECT_EQ(get_status(1).snapshot_index, snapshot_index);
 }
 
-TEST_F(FilesDuringSaveScenario, CorruptLogEndsThePausesOfTheSave) {
-  const std::uint64_t snapshot_count = get_status(1).snapshot_count;
-  get_disk().flip_bit("segment-0000", sizeof(BatchHeader));
-  get_disk().add_file_event({FileEvent::Type::kExternalWrite, "segment-0000"});
-  advance_time(4 * kSecond);
-  EXPECT_EQ(get_status(1).snapshot_count, snapshot_count + 1);
-  EXPECT_EQ(get_node(1).get_details().has_deleted_file, 0);
-}
-
 TEST_F(FilesDuringSaveScenario, RenameIsReportedAndEndsWhenItIsUndone) {
   get_disk().rename_file("metadata", "metadata.old");
   advance_time(1200 * kMillisecond);
   EXPECT_EQ(get_node(1).get_details().has_deleted_file, 1);
+  EXPECT_EQ(get_status(1).is_saving_snapshot, 1);
   get_disk().rename_file("metadata.old", "metadata");
   advance_time(1200 * kMillisecond);
   EXPECT_EQ(get_node(1).get_details().has_deleted_file, 0);

@@ -14,6 +14,7 @@ struct MemoryRecordStore final : DirectoryRecordStore {
   [[nodiscard]] std::string get_path() const override { return "record"; }
   [[nodiscard]] std::uint64_t get_directory_hash() const override { return directory_hash + filesystem_id; }
   [[nodiscard]] std::uint64_t get_inode_hash() const override { return directory_hash; }
+  [[nodiscard]] std::uint64_t get_state_inode_hash() const override { return state_inode_hash; }
   [[nodiscard]] std::optional<DirectoryRecord> load_record() const override { return saved_record; }
   void save_record(const DirectoryRecord& record) override {
     if (is_read_only) throw Error("read-only");
@@ -37,6 +38,7 @@ struct MemoryRecordStore final : DirectoryRecordStore {
   std::optional<DirectoryRecord> saved_record;
   std::uint64_t directory_hash = 1;
   std::uint64_t filesystem_id = 0;
+  std::uint64_t state_inode_hash = 1;
   bool is_read_only = false;
   bool may_miss_volume = false;
   bool may_miss_snapshot_volume = false;
@@ -197,6 +199,11 @@ TEST_F(DirectoryCheckTest, CopyAfterACrashNeedsTheMarkerOrTheRemovalOfTheRecord)
   EXPECT_EQ(reboot_with_image(disk.copy_image()), kDamaged);
   store_.saved_record.reset();
   EXPECT_EQ(inspect_and_start(), kUnverified);
+}
+
+TEST_F(DirectoryCheckTest, DirectoryCanMoveWithItsStateDirectoryAfterAPowerLoss) {
+  store_.directory_hash = store_.state_inode_hash = 2;
+  EXPECT_EQ(reboot_with_image(disk.copy_image()), kUnverified);
 }
 
 TEST_F(DirectoryCheckTest, FilesystemIdCanChangeAtAPowerLoss) {
