@@ -15,3 +15,8 @@ code sees the same replies whether its own attempt or the other copy's equal com
 A related fault was `tail` exiting on a full non-blocking pipe. Every command printed through the same `FILE`, so the
 executable now replaces `stdout` and `stderr` by streams that wait for `POLLOUT`. Clearing `O_NONBLOCK` was rejected,
 because the flag is shared with the parent process.
+
+## Random bits in every id
+
+Reconsidered on paper for copied process images, and not built. A time-ordered id has no spare bits: a new source per id would exceed the 65,536 watermarks, and
+10 random bits in the time would only divide the risk by 1,000. Card messages with derived ids do not depend on the process.

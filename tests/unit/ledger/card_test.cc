@@ -65,6 +65,15 @@ TEST(CardTest, BatchIdWithLowBitsGivesNoValidRow) {
   EXPECT_THAT(get_request_error(row), HasSubstr("low 32 bits"));
 }
 
+TEST(CardTest, DefaultCardTableFollowsOnlyLargeVersion2Tables) {
+  const auto get_capacity = [](std::uint64_t max_holds) {
+    const TestLedger ledger({{"max_holds", max_holds}, {"reserved_time_ordered_holds", max_holds}});
+    return ledger.get_machine().get_local_settings().capacities[5];
+  };
+  EXPECT_EQ(get_capacity(1), 2'000'000);
+  EXPECT_EQ(get_capacity(1'500'000), 3'000'000);
+}
+
 TEST(CardTest, RequestHasTheDocumentedLayout) {
   const Request post{.operation = Operation::kPost,
                      .flags = kForce | kFinal,
