@@ -12,7 +12,7 @@ from card_model import CARD_RESULT, CardOperation, CardRequest, Flag, encode_car
 from checker import Checker
 from history import Attempt, History, load_history
 from local_cluster import EXECUTABLE
-from wire import RequestType, Status
+from wire import EntryType, RequestType, Status
 
 
 @pytest.fixture(scope="module")
@@ -107,3 +107,5 @@ def test_unchanged_history_is_valid_and_fills_the_card_table(history_path: Path)
     checker = Checker(load_history(history_path))
     assert list(checker.find_violations()) == []
     assert {"OK", "REVERSED", "ROW_PROCESSED", "IDS_FULL"} <= set(checker.card_result_counts)
+    version_entry = next(entry for entry in checker.log if entry.entry_type == EntryType.SETTINGS)
+    assert version_entry.sequence != 0, "it has the fingerprint's secret"

@@ -3,6 +3,8 @@
 
 #include <set>
 
+#include "protocol/state_machine_id.h"
+#include "session/replicated_state.h"
 #include "support/known_issue.h"
 #include "test_card_ledger.h"
 
@@ -233,6 +235,20 @@ TEST_F(Version3Test, FingerprintDependsOnTheFirstSecretOfVersion4) {
     EXPECT_TRUE(ledger.execute_request(post_).has_flag(kIsRepeat));
   }
   EXPECT_EQ(fingerprint_columns.size(), 2);
+}
+
+TEST(VersionSecretTest, LedgerGetsTheSequenceOfTheEntryThatSetsItsVersion) {
+  const auto compute_state_checksum = [](Sequence first_sequence, Sequence second_sequence) {
+    Arena arena(kGibibyte);
+    ReplicatedState state(get_ledger_type(), {}, {.max_sessions = 1, .max_window_slots = 64}, arena);
+    ClusterSettings settings = state.get_local_settings();
+    settings.state_machine_id = encode_state_machine_id(settings.state_machine_id, 4);
+    state.apply_entry({{.index = 1, .sequence = first_sequence, .type = EntryType::kSettings}, view_bytes(settings)});
+    state.apply_entry({{.index = 2, .sequence = second_sequence, .type = EntryType::kSettings}, view_bytes(settings)});
+    return state.compute_state_checksum();
+  };
+  EXPECT_NE(compute_state_checksum(10, 0), compute_state_checksum(20, 0));
+  EXPECT_EQ(compute_state_checksum(10, 0), compute_state_checksum(10, 20));
 }
 
 TEST(BatchRetentionTest, BatchLastsForTheTimeoutOfItsRow) {
