@@ -93,7 +93,7 @@ void save_intent_if_unused(const fs::path& config_path, const Config& config) {
 RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions& options,
                               const StateMachineType& type) {
   const Config config = load_config(config_path);
-  const bool had_intent = fs::exists(get_restore_intent_path(config_path));
+  const bool had_intent = find_restore_intent(config_path).has_value();
   save_intent_if_unused(config_path, config);
   const ArchiveReader reader(options.source_directories);
   if (reader.get_cluster_id() == config.cluster_id) {

@@ -2,10 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <cstdlib>
 #include <fstream>
 
 #include "base/check.h"
+#include "base/logging.h"
 #include "os/private_directory.h"
 
 namespace flatlog {
@@ -29,8 +32,16 @@ fs::path get_state_directory(const fs::path& config_path) {
   return is_packaged ? kPackageStateDirectory : directory;
 }
 
-void try_create_empty_file(const fs::path& path) {
-  if (std::ofstream(path)) sync_directory_entries(path.parent_path());
+bool try_create_empty_file(const fs::path& path) {
+  if (!std::ofstream(path)) return false;
+  sync_directory_entries(path.parent_path());
+  return true;
+}
+
+// The second is for a configuration in a read-only directory.
+std::array<fs::path, 2> list_restore_intent_paths(const fs::path& config_path) {
+  const fs::path path = get_restore_intent_path(config_path);
+  return {path, get_state_directory(config_path) / path.filename()};
 }
 
 }  // namespace
@@ -47,25 +58,39 @@ fs::path get_restore_intent_path(const fs::path& config_path) {
   return get_config_directory(config_path) / ".restore-intent";
 }
 
+std::optional<fs::path> find_restore_intent(const fs::path& config_path) {
+  for (const fs::path& path : list_restore_intent_paths(config_path)) {
+    if (std::error_code error; fs::exists(path, error)) return path;
+  }
+  return std::nullopt;
+}
+
 void check_no_restore_intent(const fs::path& config_path) {
-  const fs::path path = get_restore_intent_path(config_path);
-  if (!fs::exists(path)) return;
+  const std::optional<fs::path> path = find_restore_intent(config_path);
+  if (!path) return;
   throw_error(
       "a restore of this cluster has not finished; run `flatlog restore`, or `flatlog recover` with a new "
       "--directory. For an empty cluster instead, delete {}",
-      path.string());
+      path->string());
 }
 
 void save_format_record(const fs::path& config_path, ClusterId cluster_id, ReplicaId id) {
   try_create_empty_file(ExternalFiles(config_path, cluster_id, id).format_record);
 }
 
-void save_restore_intent(const fs::path& config_path) { try_create_empty_file(get_restore_intent_path(config_path)); }
+void save_restore_intent(const fs::path& config_path) {
+  if (std::ranges::any_of(list_restore_intent_paths(config_path), try_create_empty_file)) return;
+  log_message(
+      LogLevel::kWarning,
+      "cannot create {}, so after a failure nothing keeps this cluster from starting empty; set {} to a writable "
+      "directory",
+      get_restore_intent_path(config_path).native(), kStateDirectoryVariable);
+}
 
 void remove_restore_intent(const fs::path& config_path) {
-  const fs::path path = get_restore_intent_path(config_path);
-  std::error_code error;
-  if (fs::remove(path, error)) sync_directory_entries(path.parent_path());
+  for (const fs::path& path : list_restore_intent_paths(config_path)) {
+    if (std::error_code error; fs::remove(path, error)) sync_directory_entries(path.parent_path());
+  }
 }
 
 }  // namespace flatlog

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "flatlog/types.h"
 
@@ -25,9 +26,11 @@ struct ExternalFiles {
 
 // An empty file beside the configuration tells a cluster whose restore has not finished from one that is new.
 std::filesystem::path get_restore_intent_path(const std::filesystem::path& config_path);
+// Also looks in the state directory, which has the file if the configuration's directory is read-only.
+std::optional<std::filesystem::path> find_restore_intent(const std::filesystem::path& config_path);
 void check_no_restore_intent(const std::filesystem::path& config_path);
 
-// These three are durable, and do nothing if the configuration's directory is read-only.
+// These three are durable, and do nothing if their directories are read-only.
 void save_format_record(const std::filesystem::path& config_path, ClusterId cluster_id, ReplicaId id);
 void save_restore_intent(const std::filesystem::path& config_path);
 void remove_restore_intent(const std::filesystem::path& config_path);

@@ -87,6 +87,7 @@ void Raft::begin_cycle(Nanoseconds monotonic_ns, const DiskState& disk) {
   context_.now_ns += std::min(elapsed_ns, context_.timing.max_cycle_gap_ns);
   context_.apply_clock_ns += std::min(elapsed_ns, context_.timing.max_apply_gap_ns);
   context_.monotonic_ns += elapsed_ns;
+  if (elapsed_ns >= kMinLostDurationNs) handle_long_pause();
   if (context_.options.handover_timeout_ns != 0) measure_host_noise(elapsed_ns);
   if (is_leader()) get_leader().get_clock_steering().update_time();
   if (is_leader() && disk.durable_index != context_.disk.durable_index) get_leader().request_commit_check();

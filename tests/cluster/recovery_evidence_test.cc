@@ -1,5 +1,6 @@
 // `recover` and `restore` keep every copy and setting, and are not misled by a limit.
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
@@ -113,6 +114,28 @@ TEST_F(RecoveryEvidenceTest, UsageErrorOfRestoreBlocksAnEmptyCluster) {
   const TestCluster cluster({.replica_count = 1});
   EXPECT_THAT(cluster.run_command({"restore", "--from", root, "--to", "abc"}), FailsWith("is not valid"));
   EXPECT_THAT(cluster.run_command({"format", "--replica", "1"}), FailsWith("has not finished"));
+}
+
+TEST_F(RecoveryEvidenceTest, InterruptedRestoreBlocksAnEmptyCluster) {
+  const TestCluster cluster({.replica_count = 1});
+  // Opening it blocks, as on a slow volume.
+  ASSERT_EQ(mkfifo((root / fmt::format("{:020}.entries", 1)).c_str(), S_IRWXU), 0);
+  const FlatlogProcess restore({"restore", "--config", cluster.get_config_path(), "--from", root});
+  wait_until("the intent", [&] { return fs::exists(get_restore_intent_path(cluster.get_config_path())); });
+  EXPECT_THAT(cluster.run_command({"format", "--replica", "1"}), FailsWith("has not finished"));
+}
+
+TEST_F(RecoveryEvidenceTest, IntentInTheStateDirectoryBlocksAnEmptyCluster) {
+  const TestCluster cluster({.replica_count = 1});
+  // Not even root can create the file through this link.
+  fs::create_symlink(root / "missing/file", get_restore_intent_path(cluster.get_config_path()));
+  const auto run_with_state_directory = [&](Arguments arguments) {
+    arguments.insert(arguments.end(), {"--config", cluster.get_config_path()});
+    return FlatlogProcess(arguments, {"/usr/bin/env", fmt::format("{}={}", kStateDirectoryVariable, root.string())})
+        .wait_for_result();
+  };
+  EXPECT_THAT(run_with_state_directory({"restore", "--from", root / "missing"}), FailsWith("cannot list"));
+  EXPECT_THAT(run_with_state_directory({"format", "--replica", "1"}), FailsWith("has not finished"));
 }
 
 TEST_F(RecoveryEvidenceTest, OtherSourceReplacesACorruptSnapshot) {

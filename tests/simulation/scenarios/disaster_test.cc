@@ -56,6 +56,13 @@ class DisasterScenario : public Scenario {
         .recover_log(survivor_ids, options, replacement);
   }
 
+  ClusterSeal open_seal() {
+    SimulatedCluster& cluster = get_cluster();
+    AdminClient client(cluster.get_config(), cluster.get_admin_network(), cluster.get_admin_clock());
+    return {cluster.get_config(), client.get_statuses(kSecond), cluster.get_admin_network(), cluster.get_admin_clock(),
+            kTimeoutNs};
+  }
+
   // Submits commands during a random time, and during `body`.
   void run_under_load(const std::function<void()>& body) {
     Scheduler& scheduler = get_cluster().get_scheduler();
@@ -184,6 +191,47 @@ TEST_F(DisasterScenario, RecoverySucceedsIfALaterSurvivorStopsBeforeTheConfirmat
   EXPECT_FALSE(replacement.is_discarded);
   start_nodes({1, 2, 3, 5});
   expect_no_service();
+}
+
+TEST_F(DisasterScenario, PausedMajorityCommitsNothingWhenItResumes) {
+  constexpr Nanoseconds kPauseNs = 60 * kSecond;
+  start_cluster({.replica_count = 3});
+  const Nanoseconds resume_time_ns = get_now_ns() + kPauseNs;
+  for (const ReplicaId id : {1, 2}) get_node(id).pause_process(kPauseNs);
+  const std::size_t command_count = count_applied_commands();
+  get_client().submit_command();
+  advance_time(kSecond);
+  // The seal is slower than a commit.
+  get_network().set_host_delay(3, 2 * kMillisecond);
+  open_seal().seal_replicas();
+  advance_time(resume_time_ns - get_now_ns());
+  expect_no_service();
+  EXPECT_EQ(count_applied_commands(), command_count);
+}
+
+TEST_F(DisasterScenario, EndOfASealOutlivesTheReplicaThatHadIt) {
+  start_cluster();
+  crash_nodes({1, 2, 3});
+  recover_log({4, 5}, {1, 2, 3});
+  crash_nodes({5});
+  open_seal().unseal_replicas();
+  start_nodes({1, 2, 3});
+  wait_for_leader();
+  advance_time(kSecond);
+  crash_nodes({4});
+  start_nodes({5});
+  advance_time(kSecond);
+  commit_commands(1);
+}
+
+TEST_F(DisasterScenario, BackupFindsALeaderBehindAStalledSurvivor) {
+  start_cluster({.replica_count = 3});
+  // A stalled term write keeps peer frames from consensus in the same way.
+  set_drop_rule([](const PeerFrame& frame) { return frame.source == 3 || frame.destination == 3; });
+  advance_time(kSecond);
+  RemoteLog log = open_log();
+  const NodeConfig& survivor = log.get_config().get_node(3);
+  EXPECT_THAT(log.probe_nodes({&survivor, 1}).at(3).result.contact_ids, testing::Contains(1));
 }
 
 TEST_F(DisasterScenario, VoterWithAStalledDiskIsNoPartOfAMajority) {
