@@ -63,6 +63,22 @@ int32_t flatlog_client_poll(flatlog_client* client, flatlog_completion* completi
   return client->poll_completions({completions, capacity}, timeout_ns);
 }
 
+// A program that was linked before FLATLOG_2 may not know flatlog_completion::long_result, and would read an empty
+// result.
+extern "C" int32_t poll_without_long_results(flatlog_client* client, flatlog_completion* completions, size_t capacity,
+                                             int64_t timeout_ns) {
+  const int32_t count = flatlog_client_poll(client, completions, capacity, timeout_ns);
+  for (flatlog_completion& completion : std::span(completions, std::max(count, 0))) {
+    if (completion.long_result == nullptr) continue;
+    completion = {.token = completion.token,
+                  .status = FLATLOG_STATUS_INVALID_REQUEST,
+                  .reason = static_cast<std::uint8_t>(flatlog::Reason::kResultTooLarge)};
+  }
+  return count;
+}
+__asm__(".symver flatlog_client_poll, flatlog_client_poll@@@FLATLOG_2");
+__asm__(".symver poll_without_long_results, flatlog_client_poll@FLATLOG_1");
+
 void flatlog_client_describe_cluster(flatlog_client* client, flatlog_error* error) {
   if (!client->is_disabled()) return client->describe_cluster(error);
   flatlog::set_error(error, FLATLOG_ERROR_UNAVAILABLE,

@@ -51,6 +51,15 @@ def test_driver_gets_whole_results(language, installation, cluster, tmp_path):
     assert [bytes.fromhex(line) for line in output.splitlines()] == RESULTS
 
 
+def test_program_that_was_linked_before_long_results_gets_a_refusal(installation, cluster, tmp_path):
+    (source_path := tmp_path / "old.c").write_text(
+        '__asm__(".symver flatlog_client_poll, flatlog_client_poll@FLATLOG_1");\n' +
+        (REPOSITORY_ROOT / DRIVER_SOURCES["c"]).read_text())
+    process = subprocess.run([*installation.build_c(source_path, tmp_path), cluster.config_path, "64", "65"],
+                             stdout=subprocess.PIPE, timeout=TIMEOUT_S, text=True)
+    assert (process.returncode, process.stdout) == (1, RESULTS[3].hex() + "\n")
+
+
 def test_python_gets_whole_results(cluster):
     with Client(cluster.config_path, timeout_s=TIMEOUT_S) as client:
         assert [client.execute_query(str(size).encode()).result for size in SIZES] == RESULTS
