@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "protocol/lag_record.h"
+#include "protocol/mark_record.h"
 #include "protocol/state_machine_id.h"
 #include "session/checksum_output.h"
 #include "session/parallel_input.h"
@@ -124,7 +125,8 @@ inline void ReplicatedState::begin_command(const EntryHeader& header, CommandRes
   // Admission guarantees that the session is open and that the number is new and within its window.
   const Session* session = sessions_.find_session(header.session_id);
   CHECK(session != nullptr && header.mark_distance < session->replicated.window_size);
-  CHECK(header.sequence - header.mark_distance >= session->replicated.mark);
+  // The mark itself can be lower than the applied one, since a leader of version 0.4 ignores mark records.
+  CHECK(header.sequence + session->replicated.window_size >= session->end_sequence);
   result.session = session;
   result.slot = &sessions_.get_window_slot(*session, header.sequence);
   prefetch_for_write(result.slot);
@@ -173,6 +175,11 @@ inline void ReplicatedState::begin_command(const EntryHeader& header, CommandRes
         extension_.incarnations.store_record(*record, membership_);
       operator_records_.apply_no_op(header, membership_);
       if (const auto lag_ns = decode_lag_record(header)) state_machine_->apply_wall_clock_lag(*lag_ns);
+      if (const auto mark = decode_mark_record(header)) {
+        const Session* session = sessions_.find_session(header.session_id);
+        CHECK(session != nullptr);
+        sessions_.advance_mark(*session, *mark);
+      }
       check_results(header);
       break;
     case EntryType::kCommand:

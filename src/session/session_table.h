@@ -45,6 +45,7 @@ struct alignas(kCacheLineBytes) Session {
   Term admission_term = 0;
   Sequence admitted_mark = 0;  // kClosingMark once a close entry is appended.
   Sequence admitted_end_sequence = 0;
+  Sequence unapplied_sequence = 0;  // Every number from replicated.mark up to this one, exclusive, is applied.
   Nanoseconds last_request_ns = 0;
 
   // This process's connections that registered the session or carried its requests, the latest first, or 0.
@@ -87,8 +88,13 @@ class SessionTable {
   // For an applied command.
   void advance_window(const Session& session, Sequence mark, Sequence sequence) {
     Session& row = sessions_.edit_row(get_slot_index(session));
-    row.replicated.mark = mark;
+    row.replicated.mark = std::max(row.replicated.mark, mark);
     row.end_sequence = std::max(row.end_sequence, sequence + 1);
+  }
+  // For a mark record.
+  void advance_mark(const Session& session, Sequence mark) {
+    Sequence& row_mark = sessions_.edit_row(get_slot_index(session)).replicated.mark;
+    row_mark = std::max(row_mark, mark);
   }
 
   // The index excludes a result that an earlier owner of the page left.

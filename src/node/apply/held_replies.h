@@ -75,6 +75,7 @@ class HeldReplies {
 
   // Returns false if `capacity` replies are held.
   [[nodiscard]] bool push_reply(const Requester& requester, Index index, Nanoseconds commit_time_ns, Bytes payload);
+  [[nodiscard]] const HeldReply& get_first_reply() const { return replies_.front(); }
   HeldReply pop_reply() { return replies_.pop(); }
   // Precondition: has_agreed_reply().
   HeldReply release_reply() {

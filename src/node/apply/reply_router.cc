@@ -133,13 +133,32 @@ bool ReplyRouter::defer_query(const Requester& requester, Bytes query, std::uint
   return true;
 }
 
+void ReplyRouter::defer_refusal(const Requester& requester, std::uint64_t round, Index index) {
+  if (!defer_query(requester, {}, round, index)) send_busy_reply(requester, Reason::kQueueFull);
+}
+
+void ReplyRouter::answer_refusal(const Requester& requester) {
+  const Session* session = state_.get_sessions().find_session(requester.session_id);
+  if (session == nullptr) return send_reply(requester, Status::kSessionExpired);
+  if (requester.type == RequestType::kCommand && requester.sequence < session->replicated.mark) {
+    return send_reply(requester, Status::kResultDiscarded);
+  }
+  send_busy_reply(requester, Reason::kQueueFull);  // The session was registered after the request.
+}
+
+// To a further copy of a command, kBusy would say that the first was refused.
+void ReplyRouter::send_busy_reply(const Requester& requester, Reason reason) {
+  if (requester.is_repeat != 0) return send_reply(requester, Status::kOutcomeUnknown);
+  send_reply(requester, Status::kBusy, reason);
+}
+
 ReplyRouter::ChannelQueries& ReplyRouter::get_channel_queries(const Requester& requester) const {
   return channel_queries_[DatagramChannelTable::get_slot_index(requester.connection_token)];
 }
 
 void ReplyRouter::refuse_first_query(Reason reason) {
   const Requester requester = load_struct<DeferredQuery>(queries_.peek_record()).requester;
-  send_reply(requester, Status::kBusy, reason);
+  send_busy_reply(requester, reason);
   pop_query(requester);
 }
 
@@ -239,6 +258,11 @@ std::size_t ReplyRouter::complete_queries(Index commit_index, std::size_t max_co
       continue;
     }
     if (query.round > raft_.get_confirmed_read_round() || query.index > applied_index) break;
+    if (query.requester.type != RequestType::kQuery) [[unlikely]] {
+      answer_refusal(query.requester);
+      pop_query(query.requester);
+      continue;
+    }
     // An entry that was applied after the query's admission may have set a deadline before that admission.
     if (state_.get_timestamp_ns() < query.admission_time_ns &&
         state_.get_query_deadline(record.subspan(sizeof(query))) <= query.admission_time_ns) {
@@ -286,9 +310,17 @@ void ReplyRouter::answer_with_long_result(Requester requester, Bytes result) {
 
 // Other requests keep waiting, because a retry would append another entry.
 void ReplyRouter::abort_overdue_commands(Nanoseconds now_ns) {
-  const auto is_overdue = [now_ns](const Deferred& deferred) {
-    return now_ns - deferred.requester.read_time_ns >= kMaxCommitWaitNs;
+  const auto is_overdue = [now_ns](const auto& reply) {
+    return now_ns - reply.requester.read_time_ns >= kMaxCommitWaitNs;
   };
+  while (held_.get_count() > 0 && is_overdue(held_.get_first_reply())) {
+    const Requester requester = held_.pop_reply().requester;
+    if (requester.type == RequestType::kQuery) {
+      send_reply(requester, Status::kBusy, Reason::kLogFull);
+    } else {
+      send_reply(requester, Status::kOutcomeUnknown);
+    }
+  }
   if (deferred_.empty() || !is_overdue(deferred_.front())) return;
   for (std::size_t count = deferred_.size(); count > 0; --count) {
     const Deferred deferred = deferred_.pop();

@@ -45,6 +45,9 @@ class ReplyRouter {
   // Answers when `round` is confirmed and `index` is applied. Returns false if too many queries wait. Drops a further
   // copy of a datagram query that still waits.
   [[nodiscard]] bool defer_query(const Requester& requester, Bytes query, std::uint64_t round, Index index);
+  // Answers a request whose session is closed, or whose number is below the mark, under the conditions of a query. Only
+  // then does that hold for every later leader.
+  void defer_refusal(const Requester& requester, std::uint64_t round, Index index);
   // Returns the log time that an entry must have for the first deferred query to be answered, or 0 if it needs none.
   [[nodiscard]] Nanoseconds get_awaited_time_ns() const { return awaited_time_ns_; }
   // Answers the first deferred query, which must exist, with kBusy and `reason`.
@@ -67,7 +70,8 @@ class ReplyRouter {
                                Nanoseconds max_duration_ns);
   // Answers everything that waits, because leadership was lost.
   void abort_deferred();
-  // Call while the leader cannot commit. Answers kOutcomeUnknown to the commands that have waited for seconds.
+  // Call while the leader cannot commit, or awaits a voter. Answers the commands and held replies that have waited for
+  // seconds.
   void abort_overdue_commands(Nanoseconds now_ns);
 
   [[nodiscard]] const LatencyCounters& get_commit_latency() const { return commit_latency_; }
@@ -94,10 +98,12 @@ class ReplyRouter {
   };
 
   [[nodiscard]] ChannelQueries& get_channel_queries(const Requester& requester) const;
+  void answer_refusal(const Requester& requester);
   void answer_query(const Requester& requester, Bytes query, const Clock& clock);
   void answer_with_long_result(Requester requester, Bytes result);
   // Sends or releases the requester's LongResult. Returns false if the reply is still to be sent.
   bool try_send_long_result(const Requester& requester, Status status, Index index);
+  void send_busy_reply(const Requester& requester, Reason reason);
   void pop_query(const Requester& requester);
   // Answers kOk, once enough voters agree with the results up to `index`.
   void send_or_hold_reply(const Requester& requester, Index index, Bytes payload);

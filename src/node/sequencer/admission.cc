@@ -2,6 +2,7 @@
 
 #include "node/command_run.h"
 #include "node/snapshot/snapshot_schedule.h"
+#include "protocol/mark_record.h"
 
 namespace flatlog {
 namespace {
@@ -76,6 +77,7 @@ std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index, I
   std::size_t request_count = 0;
   for (RecordQueue* queue : queues_) request_count += admit_from_queue(*queue);
   balancer_.finish_cycle();
+  if (replies_.get_awaited_voter_id() != 0) replies_.abort_overdue_commands(now_ns);
   if (replies_.get_awaited_time_ns() != 0 && is_serving()) append_awaited_entry();
   update_overload();
   return request_count + drain_overdue_timers();
@@ -168,7 +170,10 @@ void Admission::admit_run(RequestRecord record, Bytes commands) {
     requester.payload_checksum = command->header.payload_checksum;
     admit_record(record, command->payload);
     const Sequence first_sequence = requester.sequence++;
-    if (log_.get_last_index() == previous_index) continue;
+    // A retry appends nothing, or a mark record.
+    if (log_.get_last_index() == previous_index ||
+        replica_.ring.get_header(previous_index + 1).type != EntryType::kCommand)
+      continue;
     Session& session = *state_.get_sessions().find_session(requester.session_id);
     for (bool may_extend = requester.sequence == session.admitted_end_sequence; may_extend && !commands.empty();) {
       may_extend = extend_run(session, record, commands);
@@ -293,6 +298,7 @@ void Admission::adopt_session(Session& session) const {
   session.admission_term = term;
   session.admitted_mark = session.replicated.mark;
   session.admitted_end_sequence = session.end_sequence;
+  session.unapplied_sequence = 0;
   session.last_request_ns = raft_.get_running_time_ns();
 }
 
@@ -308,7 +314,10 @@ void Admission::adopt_idle_session(Session& session) {
   Session* session = state_.get_sessions().find_session(requester.session_id);
   if (session != nullptr) adopt_session(*session);
   if (session == nullptr || session->admitted_mark == Session::kClosingMark) {
-    return replies_.send_reply(requester, Status::kSessionExpired);
+    // The close may be uncommitted, or a later leader may have registered the session. A probe names no session.
+    if (requester.session_id == 0) return replies_.send_reply(requester, Status::kSessionExpired);
+    return replies_.defer_refusal(requester, raft_.request_read_round(),
+                                  session != nullptr ? log_.get_last_index() : 0);
   }
   if (session->replicated.identity != record.identity) {
     return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kSessionOfOtherIdentity);
@@ -332,14 +341,20 @@ void Admission::admit_command(const RequestRecord& record, Session& session, Byt
     return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kMarkAboveSequence);
   }
   mark = std::max(mark, session.admitted_mark);
-  if (sequence < mark) return replies_.send_reply(requester, Status::kResultDiscarded);
+  if (sequence < mark) {
+    // The reply to a further copy of a datagram is not final.
+    if (sequence < session.replicated.mark || requester.is_repeat != 0) {
+      return replies_.send_reply(requester, Status::kResultDiscarded);
+    }
+    return replies_.defer_refusal(requester, 0, log_.get_last_index());
+  }
   if (sequence - mark >= session.replicated.window_size) {
     return replies_.send_reply(requester, Status::kBusy, Reason::kWindowFull);
   }
   const SessionTable& sessions = state_.get_sessions();
   // A new number needs no load of its slot, which would miss the cache.
   const WindowSlot* slot = sequence < session.end_sequence ? sessions.find_result(session, sequence) : nullptr;
-  if (slot != nullptr) return replies_.send_result(requester, *slot);
+  if (slot != nullptr) return admit_retry(requester, session, record.mark, slot);
   const bool is_appended = is_in_flight(session, sequence);
   if (!is_appended && !has_required_role(requester, payload)) {
     return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kPermissionDenied);
@@ -350,7 +365,7 @@ void Admission::admit_command(const RequestRecord& record, Session& session, Byt
     if (!is_appended) replies_.send_reply(requester, Status::kBusy, Reason::kQueueFull);
     return;
   }
-  if (is_appended) return replies_.defer_reply(requester, log_.get_last_index());
+  if (is_appended) return admit_retry(requester, session, record.mark, nullptr);
   if (replies_.get_awaited_voter_id() != 0) return replies_.send_reply(requester, Status::kBusy, Reason::kLogFull);
   if (!reserve_space(requester, payload.size()) || !check_overload(record)) return;
   session.admitted_mark = mark;
@@ -362,6 +377,33 @@ void Admission::admit_command(const RequestRecord& record, Session& session, Byt
                                                 .type = EntryType::kCommand},
                                                payload));
   if (!is_command_run(requester)) record_last_command(session, sequence);
+}
+
+[[gnu::noinline]] void Admission::admit_retry(const Requester& requester, Session& session, Sequence mark,
+                                              const WindowSlot* slot) {
+  const bool awaits_mark =
+      passes_open_number(session, mark) && !std::ranges::any_of(raft_.get_peers().get_others(), [](const Peer* peer) {
+        return peer->header.incarnation_id != 0 && peer->header.feature_level < kMarkRecordFeatureLevel;
+      });
+  if (slot != nullptr && !awaits_mark) return replies_.send_result(requester, *slot);
+  // A datagram without a reply is sent again, whereas kBusy would say that its first copy was refused.
+  if (requester.is_datagram() && !replies_.has_room_for_datagram()) return;
+  if (awaits_mark && mark > session.admitted_mark) {
+    if (const Reason reason = check_space(0); reason != Reason::kNone) {
+      if (requester.is_repeat == 0) replies_.send_reply(requester, Status::kBusy, reason);
+      return;
+    }
+    session.admitted_mark = mark;
+    raft_.append_entry(encode_mark_record(requester.session_id, mark), {});
+  }
+  replies_.defer_reply(requester, log_.get_last_index());
+}
+
+bool Admission::passes_open_number(Session& session, Sequence mark) const {
+  Sequence& sequence = session.unapplied_sequence;
+  sequence = std::max(sequence, session.replicated.mark);
+  while (sequence < mark && state_.get_sessions().find_result(session, sequence) != nullptr) ++sequence;
+  return sequence < mark;
 }
 
 void Admission::record_last_command(const Session& session, Sequence sequence) {

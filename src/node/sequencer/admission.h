@@ -55,6 +55,10 @@ class Admission {
   void admit_query(const RequestRecord& record, Bytes payload);
   void admit_session_request(const RequestRecord& record, Bytes payload);
   void admit_command(const RequestRecord& record, Session& session, Bytes payload);
+  // Answers a command that is applied or in flight, once no number below `mark` can be appended by any leader.
+  void admit_retry(const Requester& requester, Session& session, Sequence mark, const WindowSlot* slot);
+  // Returns whether a number below `mark` is neither applied nor below the applied mark.
+  bool passes_open_number(Session& session, Sequence mark) const;
   // Call after appending the command `sequence`, unless it is inside a run.
   void record_last_command(const Session& session, Sequence sequence);
   [[nodiscard]] bool has_required_role(const Requester& requester, Bytes command) const;

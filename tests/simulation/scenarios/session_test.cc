@@ -1,4 +1,5 @@
 // Sessions, replies and reads.
+#include "session/session_id.h"
 #include "simulation/raw_client.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -51,6 +52,71 @@ TEST_F(SessionScenario, NumberBelowTheMarkIsNeverApplied) {
   start_session();
   EXPECT_EQ(raw_->execute_command(session_id_, 6, create_command(), 6).status, Status::kOk);
   EXPECT_EQ(raw_->execute_command(session_id_, 5, create_command(), 5).status, Status::kResultDiscarded);
+}
+
+TEST_F(SessionScenario, MarkOfARetrySurvivesAFailover) {
+  start_session();
+  const CommandId id = create_command();
+  const Index index = raw_->execute_command(session_id_, 2, id).index;
+  const ReplyHeader retry = raw_->execute_command(session_id_, 2, id, 2);
+  EXPECT_EQ(retry.status, Status::kOk);
+  EXPECT_EQ(retry.index, index);
+  EXPECT_EQ(raw_->execute_command(session_id_, 1, create_command()).status, Status::kResultDiscarded);
+  crash_nodes({1});
+  connect_to(wait_for_leader(1));
+  EXPECT_EQ(raw_->execute_command(session_id_, 1, create_command()).status, Status::kResultDiscarded);
+  EXPECT_EQ(raw_->execute_command(session_id_, 2, id, 2).index, index);
+}
+
+TEST_F(SessionScenario, RetryWhoseMarkPassesOnlyAppliedNumbersWaitsForNoCommit) {
+  start_session();
+  const CommandId id = create_command();
+  raw_->execute_command(session_id_, 1, create_command());
+  raw_->execute_command(session_id_, 2, id);
+  stall_disks({2, 3}, 100 * kMillisecond);
+  raw_->send_command(session_id_, 2, id, 2);
+  const std::optional<RawClient::Reply> reply = raw_->try_receive_reply(10 * kMillisecond);
+  EXPECT_TRUE(reply && reply->header.status == Status::kOk);
+}
+
+TEST_F(SessionScenario, UncommittedMarkGivesNoFinalReply) {
+  start_session();
+  const CommandId id = create_command();
+  raw_->execute_command(session_id_, 2, id);
+  set_drop_rule([](const PeerFrame& frame) { return frame.type == PeerMessageType::kAppendResponse; });
+  raw_->send_command(session_id_, 2, id, 2);
+  raw_->send_command(session_id_, 2, id, 2);
+  raw_->send_command(session_id_, 1, create_command());
+  for (const Status status : {Status::kOutcomeUnknown, Status::kOutcomeUnknown, Status::kNotLeader}) {
+    EXPECT_EQ(raw_->receive_reply().header.status, status);
+  }
+}
+
+TEST_F(SessionScenario, UncommittedCloseGivesNoSessionExpired) {
+  start_session();
+  set_drop_rule([](const PeerFrame& frame) { return frame.type == PeerMessageType::kAppendResponse; });
+  for (const RequestType type : {RequestType::kCloseSession, RequestType::kCloseSession, RequestType::kKeepAlive}) {
+    raw_->send_request(type, {.session_id = session_id_});
+  }
+  raw_->send_command(session_id_, 1, create_command());
+  for (const Status status : {Status::kOutcomeUnknown, Status::kNotLeader, Status::kNotLeader, Status::kNotLeader}) {
+    EXPECT_EQ(raw_->receive_reply().header.status, status);
+  }
+}
+
+TEST_F(SessionScenario, RepeatedCloseGetsSessionExpiredAfterTheCommit) {
+  start_session();
+  for (int count = 0; count < 2; ++count) raw_->send_request(RequestType::kCloseSession, {.session_id = session_id_});
+  for (const Status status : {Status::kOk, Status::kSessionExpired}) {
+    EXPECT_EQ(raw_->receive_reply().header.status, status);
+  }
+}
+
+TEST_F(SessionScenario, LeaderWithoutAMajorityCallsNoSessionExpired) {
+  start_session();
+  set_drop_rule([](const PeerFrame& frame) { return frame.type == PeerMessageType::kAppendResponse; });
+  const SessionId later_session_id = session_id_ + (SessionId{10} << kSessionSlotBits) + 1;
+  EXPECT_EQ(raw_->execute_command(later_session_id, 1, create_command()).status, Status::kNotLeader);
 }
 
 TEST_F(SessionScenario, RetriesAtANewLeaderReturnTheOriginalResults) {

@@ -1,0 +1,17 @@
+# A number below the mark of a retry was applied
+
+Found by an independent model tester of consensus. A client gave up number 1, got `ok` for a retry of number 2 with mark 2, and the delayed number 1 was then applied.
+
+**Cause.** Only a command's entry carried a mark, and a retry appends none.
+
+**Fix.** If a retry's mark passes a number that is not applied, the leader appends a mark record, and answers after its commit. A cursor in the session skips each applied number once, so
+an ordinary retry after a failover needs no entry. Keeping the mark only in the leader would lose it at an election. An attempt that is refused cannot store its mark, so the protocol now says that a mark holds once its attempt has got `ok`.
+
+Version 0.4 ignores the record, so the leader writes none while it knows such a member. Requiring that all members are heard would disable the fix after every crash. An unheard old member can
+later lead and log a lower mark. Applying therefore keeps the higher one, and checks only that the number's window slot has not been reused.
+
+The first version applied commands twice in the simulator's random runs: a run of commands took the mark record of its first retry for that command, and continued after it.
+
+**Cost.** Such a retry waits for a commit, and gets `busy` while the log is full.
+
+**Tests.** `SessionScenario.MarkOfARetrySurvivesAFailover`, `UncommittedMarkGivesNoFinalReply` and `RetryWhoseMarkPassesOnlyAppliedNumbersWaitsForNoCommit`.
