@@ -85,6 +85,9 @@ struct Config {
   // costs a few milliseconds instead of 60. It is off (0) because every longer pause then causes an election. Turn it
   // on for dedicated hosts whose pauses and network jitter stay below it. See journal/fast-handover.md.
   Nanoseconds handover_timeout_ns = 0;
+  // Keeps a memory error of the leader from reaching a client. Off, because every reply then takes one more round trip;
+  // turn it on for hosts without ECC memory. See journal/bugs/state-machines/memory-error-approves-payment.md.
+  bool confirms_results = false;
   Nanoseconds stall_threshold_ns = kMillisecond;  // 0 turns the flight recorder off.
 
   std::size_t ring_size_bytes = 256 * kMebibyte;

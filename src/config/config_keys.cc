@@ -214,6 +214,8 @@ std::vector<Key<Config>> make_cluster_keys() {
     {"handover_timeout_us", make_integer_codec(FIELD(handover_timeout_ns), 0, kSecond / kMicrosecond, kMicrosecond),
      "A successor takes over from a leader that is silent this long: try 1000 on dedicated hosts. 0: off, because every "
      "longer pause causes an election.", true},
+    {"confirm_results", make_boolean_codec(FIELD(confirms_results)),
+     "Each reply waits until a majority has computed the same result, which takes one more round trip.", true},
     {"stall_threshold_us", make_integer_codec(FIELD(stall_threshold_ns), 0, kSecond / kMicrosecond, kMicrosecond),
      "`flatlog stalls` lists the commits that take this much longer than twice the median. 0: none is recorded.", true},
 

@@ -41,9 +41,11 @@ StorageOptions get_storage_options(const Config& config, ReplicaId id, std::uint
 
 namespace {
 
-// Covers the options too, except those that take effect through the log. It is never 0.
-std::uint64_t compute_build_id(const Config& config, const StateMachineType& type, std::uint64_t executable_id) {
-  std::uint64_t build_id = executable_id;
+// Covers the options too, except those that take effect through the log. It is never 0. With
+// confirm_results, it differs from that of every other replica.
+std::uint64_t compute_build_id(const Config& config, ReplicaId id, const StateMachineType& type,
+                               std::uint64_t executable_id) {
+  std::uint64_t build_id = config.confirms_results ? compute_checksum(view_bytes(id), executable_id) : executable_id;
   for (const auto& [key, value] : config.state_machine_options) {
     if (std::ranges::count(type.capacity_names, key) + std::ranges::count(type.parameter_names, key) > 0) continue;
     build_id = compute_checksum(view_bytes(value), compute_checksum(std::as_bytes(std::span(key)), build_id));
@@ -107,27 +109,28 @@ struct Replica::Parts final : StatusSource {
       executor = std::make_unique<Executor>(serving_state, ring, environment.arena);
       agents.executor = executor.get();
     }
-    sequencer = std::make_unique<Sequencer>(SequencerParts{view,
-                                                           environment.published,
-                                                           ring,
-                                                           serving_state,
-                                                           clients.get_queues(),
-                                                           peer_router,
-                                                           fetch_channel,
-                                                           snapshotter,
-                                                           serving_source.get(),
-                                                           executor.get(),
-                                                           result_counter,
-                                                           environment.process,
-                                                           status,
-                                                           details,
-                                                           environment.devices.marker,
-                                                           compute_build_id(config, type, environment.executable_id),
-                                                           environment.is_embedded,
-                                                           environment.is_alone_on_host,
-                                                           environment.is_spinning,
-                                                           environment.executor_use == ExecutorUse::kInAnyRole},
-                                            random(), environment.arena);
+    sequencer =
+        std::make_unique<Sequencer>(SequencerParts{view,
+                                                   environment.published,
+                                                   ring,
+                                                   serving_state,
+                                                   clients.get_queues(),
+                                                   peer_router,
+                                                   fetch_channel,
+                                                   snapshotter,
+                                                   serving_source.get(),
+                                                   executor.get(),
+                                                   result_counter,
+                                                   environment.process,
+                                                   status,
+                                                   details,
+                                                   environment.devices.marker,
+                                                   compute_build_id(config, id, type, environment.executable_id),
+                                                   environment.is_embedded,
+                                                   environment.is_alone_on_host,
+                                                   environment.is_spinning,
+                                                   environment.executor_use == ExecutorUse::kInAnyRole},
+                                    random(), environment.arena);
     for (const auto& agent : peer_agents) sequencer->get_stall_recorder().add_peer_agent(agent->get_pauses());
     agents.sequencer = sequencer.get();
     agents.log_writer = &storage->get_log_writer();

@@ -52,8 +52,8 @@ struct Progress {
   Nanoseconds verified_response_ns = 0;
 
   // ---- Results ----
-  bool has_other_build = false;
-  Index same_build_index = 0;  // What it has received while it ran this replica's build.
+  bool has_other_build = true;  // Unless its last response in this term had this replica's build id.
+  Index same_build_index = 0;   // What it has received while it ran this replica's build.
   ResultProbe applied;
   ApplyDelay apply_delay;
   ApplyDelay relative_apply_delay;  // Samples the leader's applied index instead of the commit index.

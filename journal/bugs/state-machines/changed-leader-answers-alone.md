@@ -10,9 +10,10 @@ knew that voter to have another build.
 
 **Cost.** In that state the leader holds its replies until the voter returns, even if its results are right.
 
-**What remains.** An [embedded state machine always waits](embedded-leader-answers-alone.md). With a built-in one, a
-leader that has not heard the stopped voter in its term still answers alone. It does not know that
-voter's build, and waiting would stop a cluster with one diverged voter at every failure of its leader.
+**A voter that the leader has not heard.** The first fix still let a leader answer alone if the stopped voter had not responded in its term, and a test asserted that wrong
+answer. An unknown build now counts as another build. So three voters of which one has diverged refuse commands from the failure of their leader until one of the two is back.
+Storing each voter's last build id would keep that case available, but the id may be outdated, and the case is two faults of three.
+Two tests had required an answer there. They now require the election, the commit, a typed reply, and the right total once a second voter is back.
+[Held replies now have a time limit](../overload/held-replies-wait-without-limit.md).
 
-**Tests.** `DivergenceScenario.ChangedLeaderDoesNotAnswerAloneBesideADivergedAndAPausedVoter`.
-`ChangedLeaderThatNeverHeardTheStoppedVoterGivesNoWrongAnswer` is the expected failure.
+**Tests.** `DivergenceScenario.ChangedLeaderDoesNotAnswerAloneBesideADivergedAndAPausedVoter` and `ChangedLeaderThatNeverHeardTheStoppedVoterGivesNoWrongAnswer`.

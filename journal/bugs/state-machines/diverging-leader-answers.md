@@ -40,4 +40,4 @@ A [change to queries alone](embedded-queries-unchecked.md) is never detected.
 
 **Tests.** `DivergenceScenario.LeaderWithAChangedExecutableGivesNoWrongAnswer`, `FullRingDoesNotDelayTheResultRecord`,
 `ResultProbeScenario` and `MixedBuildScenario`. `EmbeddedUpgradeTest.LeaderThatDiffersOutsideItsExecutableGivesNoWrongAnswer`.
-`LeaderWithAnUnchangedExecutableGivesNoWrongAnswer` is the expected failure for equal build ids.
+Equal build ids have [their own entry](memory-error-approves-payment.md).

@@ -52,7 +52,7 @@ Index HeldReplies::compute_agreed_index() {
     if (peer->header.result_state == ResultState::kDiverged) continue;
     const Progress& progress = raft_.get_replicator().get_progress(*peer);
     indexes[vote_count++] = peer == &peers.get_local() ? kMaxIndex : find_confirmed_index(*peer);
-    // A voter with another build could contradict the results when it returns.
+    // A voter with another or an unknown build could contradict the results when it returns.
     if (progress.has_other_build || (progress.last_response_ns >= oldest_ns && !progress.is_fetching)) ++current_count;
   }
   // Diverged voters count for commits but have no vote, so fewer than a majority of the others may be running.

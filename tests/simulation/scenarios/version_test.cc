@@ -1,6 +1,5 @@
 // State machine versions, and replicas whose results differ.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/raw_client.h"
 #include "simulation/scenarios/payment_scenario.h"
@@ -291,7 +290,15 @@ TEST_F(DivergenceScenario, FollowerAndObserverThatDivergeSaySo) {
   // The diverged replica still counts for commits and elections.
   get_node(1).crash_process();
   EXPECT_EQ(wait_for_leader(), 2);
-  EXPECT_EQ(pay_amount(800).total, 2400);
+  RawClient client(get_cluster(), 2);
+  const RequestHeader header{.session_id = client.register_session(), .sequence = 1, .mark = 1};
+  // The command is committed, but no other voter can reproduce its result.
+  client.send_request(RequestType::kCommand, header, view_bytes(std::uint64_t{800}));
+  get_cluster().advance_time(kSecond);
+  EXPECT_EQ(client.receive_reply().header.status, Status::kOutcomeUnknown);
+  EXPECT_EQ(get_node(2).get_status().commit_index, get_node(2).get_status().last_index);
+  restart_node(1, kVersion1);
+  EXPECT_EQ(read_total(), 2400);
 }
 
 TEST_F(DivergenceScenario, LeaderThatDivergesHandsOverLeadership) {
@@ -460,6 +467,11 @@ TEST_F(DivergenceScenario, DivergedReplicaWithTheLongestLogDoesNotBlockTheElecti
   get_node(1).crash_process();
   get_node(3).start_process();
   EXPECT_EQ(wait_for_leader(), 3);
+  RawClient client(get_cluster(), 3);
+  client.send_request(RequestType::kQuery, {});
+  get_cluster().advance_time(kSecond);
+  EXPECT_EQ(client.receive_reply().header.status, Status::kBusy);  // No other voter can reproduce the results.
+  restart_node(1, kVersion1);
   EXPECT_EQ(read_total(), 2500);
 }
 
@@ -493,7 +505,6 @@ TEST_F(DivergenceScenario, FullRingDoesNotDelayTheResultRecord) {
   EXPECT_EQ(get_node(leader_id).get_status().last_index, last_index + 1);
 }
 
-// An expected failure; see journal/bugs/state-machines/changed-leader-answers-alone.md.
 TEST_F(DivergenceScenario, ChangedLeaderThatNeverHeardTheStoppedVoterGivesNoWrongAnswer) {
   start_cluster(kVersion1);
   allow_divergence();
@@ -501,16 +512,42 @@ TEST_F(DivergenceScenario, ChangedLeaderThatNeverHeardTheStoppedVoterGivesNoWron
   restart_node(3, {.version_1_limit = 0});
   get_node(2).crash_process();
   restart_node(1, kChangedExecutable);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pay_amount(800).total, 1600), "1600");
+  RawClient client(get_cluster(), wait_for_leader());
+  client.send_request(RequestType::kCommand, {.session_id = client.register_session(), .sequence = 1, .mark = 1},
+                      view_bytes(std::uint64_t{800}));
+  EXPECT_EQ(client.receive_reply().header.status, Status::kBusy);
+  restart_nodes({2, 3}, kVersion1);
+  ASSERT_TRUE(transfer_leadership(2));
+  EXPECT_EQ(pay_amount(800).total, 1600);
 }
 
-// An expected failure; see journal/bugs/state-machines/diverging-leader-answers.md.
-TEST_F(DivergenceScenario, LeaderWithAnUnchangedExecutableGivesNoWrongAnswer) {
-  start_cluster(kVersion1);
-  allow_divergence();
-  restart_node(1, kUnversionedChange);
-  ASSERT_TRUE(transfer_leadership(1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pay_amount(2000).total, 2000), "2000");
+class UnchangedExecutableScenario : public PaymentScenario {
+ protected:
+  // Returns whether the leader, whose results differ as after a memory error, acknowledges a wrong one.
+  bool has_wrong_answer(bool confirms_results) {
+    ClusterOptions options{.replica_count = 3};
+    options.config.confirms_results = confirms_results;
+    start_cluster(kVersion1, options);
+    allow_divergence();
+    EXPECT_EQ(pay_amount(1).total, 1);
+    restart_node(1, kUnversionedChange);
+    EXPECT_TRUE(transfer_leadership(1));
+    RawClient client(get_cluster(), 1);
+    client.send_request(RequestType::kCommand, {.session_id = client.register_session(), .sequence = 1, .mark = 1},
+                        view_bytes(std::uint64_t{2000}));
+    const auto [header, payload] = client.receive_reply();
+    get_cluster().advance_time(kSecond);
+    EXPECT_EQ(read_total(), 2001);
+    return header.status == Status::kOk && load_struct<PaymentResult>(payload).total != 2001;
+  }
+};
+
+TEST_F(UnchangedExecutableScenario, LeaderThatConfirmsResultsGivesNoWrongAnswer) {
+  EXPECT_FALSE(has_wrong_answer(true));
+}
+
+TEST_F(UnchangedExecutableScenario, KnownIssueLeaderGivesAWrongAnswerByDefault) {
+  check_known_issue(!has_wrong_answer(false), "the leader acknowledges a result that the majority contradicts");
 }
 
 TEST_F(DivergenceScenario, KnownIssueChangeToQueriesAloneIsNotDetected) {
