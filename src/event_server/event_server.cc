@@ -17,7 +17,6 @@ namespace flatlog {
 namespace events {
 namespace {
 
-constexpr std::size_t kMaxKafkaConnectionCount = 1024;
 constexpr std::size_t kMaxMetricsConnectionCount = 64;
 constexpr std::size_t kMinDescriptorCount = 1024;
 constexpr Nanoseconds kPollIntervalNs = 100 * kMillisecond;
@@ -40,7 +39,8 @@ kafka::BrokerOptions make_broker_options(const EventServerOptions& options) {
   kafka::BrokerOptions result{.directory = options.directory,
                               .topic = options.topic,
                               .address = service::parse_address(options.kafka_address, "--kafka-address"),
-                              .allows_offset_reset = options.allows_offset_reset};
+                              .allows_offset_reset = options.allows_offset_reset,
+                              .follows_log = options.follows_log};
   for (const std::string& text : options.peer_addresses) {
     result.peer_addresses.push_back(service::parse_address(text, "--peer"));
   }
@@ -61,7 +61,7 @@ class EventServer {
                       : nullptr),
         extension_(create_extension ? create_extension(store_, transport_) : nullptr),
         broker_(broker_options_, transport_, store_, publisher),
-        kafka_server_("kafka", broker_options_.address, transport_, kMaxKafkaConnectionCount,
+        kafka_server_("kafka", broker_options_.address, transport_, kafka::kMaxConnectionCount,
                       std::bind_front(&kafka::Broker::serve_connection, &broker_)) {
     if (options.metrics_port == 0) return;
     metrics_server_.emplace("metrics", make_address(config_.metrics_host, options.metrics_port), metrics_transport_,
@@ -129,7 +129,7 @@ class EventServer {
                        "Kafka connections that were closed for a certificate, a limit or a malformed request.");
     writer.add_gauge("events_is_primary", broker_.get_instances().is_primary(), "1 if it coordinates the groups.");
     writer.add_gauge("events_unreachable_peers", broker_.get_instances().count_unreachable_peers(),
-                     "Peers that do not answer, and so miss committed offsets.");
+                     "Peers that miss committed offsets, because they do not answer or do not store them.");
     writer.add_gauge("events_offset_store_ratio",
                      static_cast<double>(broker_.get_offsets().get_size_bytes()) / kafka::kMaxOffsetStoreBytes,
                      "The used part of the space for committed offsets.");

@@ -104,14 +104,15 @@ void BlockBuilder::start_entry(const EntryPosition& position) {
 
 void BlockBuilder::publish_event(Bytes key, Bytes value) {
   const EntryPosition& entry = block_.header.last;
-  entry_size_bytes_ += key.size() + value.size();
-  if (ordinal_ == kMaxEventsPerEntry || key.size() > kMaxEventKeyBytes || entry_size_bytes_ > kMaxEventBytesPerEntry) {
+  const std::size_t entry_size_bytes = entry_size_bytes_ + key.size() + value.size();
+  if (ordinal_ == kMaxEventsPerEntry || key.size() > kMaxEventKeyBytes || entry_size_bytes > kMaxEventBytesPerEntry) {
     throw_error(
         "index {} publishes event_count={} with {} bytes and a key of {} bytes, but the limits are {}, {} and {}; "
         "change the publisher",
-        entry.index, ordinal_ + 1, entry_size_bytes_, key.size(), kMaxEventsPerEntry, kMaxEventBytesPerEntry,
+        entry.index, ordinal_ + 1, entry_size_bytes, key.size(), kMaxEventsPerEntry, kMaxEventBytesPerEntry,
         kMaxEventKeyBytes);
   }
+  entry_size_bytes_ = entry_size_bytes;
   const EventHeader header{.sizes = static_cast<std::uint32_t>(value.size() << kKeySizeBits | key.size()),
                            .offset = (entry.index * kMaxEventsPerEntry) + ordinal_++,
                            .timestamp_ns = entry.timestamp_ns};

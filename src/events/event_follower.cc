@@ -3,11 +3,15 @@
 #include <thread>
 
 #include "base/logging.h"
+#include "config/config_file.h"
+#include "flatlog/ledger.h"
 
 namespace flatlog::events {
 namespace {
 
 constexpr std::size_t kMaxBuilderBytes = 512 * kKibibyte;
+// A log of version 0.1 has no result records, so the oldest events above this size stop waiting for one.
+constexpr std::uint64_t kMaxHeldBytes = 64 * kMebibyte;
 constexpr auto kRetryDelay = std::chrono::seconds(1);
 
 class DiscardingOutput final : public EventOutput {
@@ -23,7 +27,10 @@ EventFollower::EventFollower(AuditSource source, Index first_index, EventPublish
       store_(store),
       may_skip_entries_(first_index == 0 && !store.get_status().has_started),
       start_index_(store.get_status().has_started ? store.get_status().last.index
-                                                  : std::max<Index>(first_index, 1) - 1) {
+                                                  : std::max<Index>(first_index, 1) - 1),
+      needs_confirmation_(publisher.get_type().name != get_ledger_type().name &&
+                          publisher.get_type().name != get_sequencer_type().name),
+      probe_(load_config(source_.config_path), source_.certificate_name) {
   start_replay();
 }
 
@@ -50,11 +57,17 @@ void EventFollower::follow_log(Nanoseconds timeout_ns) {
     start_replay();
   }
   if (replay_->has_pending_task()) return;
-  const Nanoseconds up_to_date_time_ns = replay_->get_up_to_date_time_ns();
+  const Nanoseconds up_to_date_time_ns =
+      std::min(replay_->get_up_to_date_time_ns(),
+               probe_.get_max_up_to_date_time_ns(replay_->get_source_id(), replay_->get_applied_index()));
   if (!builder_ && up_to_date_time_ns != 0) join_store();
   if (!builder_) return;
-  append_block();
-  store_.set_up_to_date_time_ns(up_to_date_time_ns);
+  append_blocks();
+  if (held_blocks_.empty()) {
+    store_.set_up_to_date_time_ns(up_to_date_time_ns);
+  } else {
+    held_blocks_.back().up_to_date_time_ns = up_to_date_time_ns;
+  }
 }
 
 void EventFollower::join_store() {
@@ -86,11 +99,32 @@ void EventFollower::publish_entry(const Entry& entry) {
   }
   builder_->start_entry({header.index, header.checksum, header.timestamp_ns});
   publisher_.publish_entry(state.get_state_machine(), applied, *builder_);
-  if (builder_->get_size_bytes() >= kMaxBuilderBytes) append_block();
+  if (applied.is_command) last_command_index_ = header.index;
+  // A result record confirms the entries up to the previous one.
+  if (builder_->get_size_bytes() >= kMaxBuilderBytes || (needs_confirmation_ && header.type == EntryType::kNoOp))
+    append_blocks();
 }
 
-void EventFollower::append_block() {
-  if (builder_->has_entries()) store_.append_block(builder_->take_block());
+void EventFollower::append_blocks() {
+  if (builder_->has_entries()) {
+    held_bytes_ += builder_->get_size_bytes();
+    held_blocks_.push_back({builder_->take_block()});
+  }
+  const ReplicatedState& state = replay_->get_state();
+  const ResultChecker& checker = state.get_result_checker();
+  confirmed_index_ = std::max(confirmed_index_, checker.get_last_matching_index());
+  if (!needs_confirmation_ || last_command_index_ <= confirmed_index_ ||
+      state.get_result_checksum() == checker.get_recorded_checksum()) {
+    confirmed_index_ = state.get_applied_id().index;
+  }
+  while (!held_blocks_.empty() &&
+         (held_blocks_.front().block.header.last.index <= confirmed_index_ || held_bytes_ > kMaxHeldBytes)) {
+    HeldBlock held = std::move(held_blocks_.front());
+    held_blocks_.pop_front();
+    held_bytes_ -= held.block.header.count_bytes();
+    store_.append_block(std::move(held.block));
+    if (held.up_to_date_time_ns != 0) store_.set_up_to_date_time_ns(held.up_to_date_time_ns);
+  }
 }
 
 }  // namespace flatlog::events

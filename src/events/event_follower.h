@@ -3,11 +3,13 @@
 #include <functional>
 
 #include "audit/log_replay.h"
+#include "events/delivery_probe.h"
 #include "events/event_store.h"
 
 namespace flatlog::events {
 
-// Applies the log to a copy of the state, and appends the events after the store's last entry.
+// Applies the log to a copy of the state, and appends the events after the store's last entry. Like the replies of
+// an embedded state machine, its events wait until the log has confirmed their results.
 class EventFollower {
  public:
   // `first_index` is for a store that has not started; 0 selects the lowest that `source` reaches. Throws Error if
@@ -23,11 +25,17 @@ class EventFollower {
   }
 
  private:
+  struct HeldBlock {
+    EventBlock block;
+    Nanoseconds up_to_date_time_ns = 0;  // That the store has with it, or 0.
+  };
+
   void start_replay();
   // Once the state has reached start_index_, starts the store there, or verifies that it has this history.
   void join_store();
   void publish_entry(const Entry& entry);
-  void append_block();
+  // Ends the present block, and appends those that are confirmed.
+  void append_blocks();
 
   AuditSource source_;
   EventPublisher& publisher_;
@@ -36,6 +44,12 @@ class EventFollower {
   Index start_index_;
   std::optional<LogReplay> replay_;
   std::optional<BlockBuilder> builder_;  // Set by join_store.
+  bool needs_confirmation_;
+  std::deque<HeldBlock> held_blocks_;
+  std::uint64_t held_bytes_ = 0;
+  Index last_command_index_ = 0;
+  Index confirmed_index_ = 0;
+  DeliveryProbe probe_;
 };
 
 }  // namespace flatlog::events

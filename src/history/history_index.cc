@@ -72,6 +72,20 @@ class RetentionFilter final : public rocksdb::CompactionFilter {
   std::atomic<Offset> first_offset = 0;
 };
 
+// RocksDB's own logger writes a file, and fails an assertion at the message after a failed write.
+class ErrorLogger final : public rocksdb::Logger {
+ public:
+  ErrorLogger() : Logger(rocksdb::ERROR_LEVEL) {}
+
+  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+  [[gnu::format(printf, 3, 0)]] void Logv(rocksdb::InfoLogLevel level, const char* format, va_list arguments) override {
+    if (level != rocksdb::ERROR_LEVEL && level != rocksdb::FATAL_LEVEL) return;
+    std::array<char, 512> text{};
+    std::ignore = std::vsnprintf(text.data(), text.size(), format, arguments);
+    log_message(LogLevel::kError, "history index: {}", text.data());
+  }
+};
+
 rocksdb::Options make_options(const RetentionFilter& filter) {
   rocksdb::Options options;
   options.create_if_missing = true;
@@ -79,8 +93,7 @@ rocksdb::Options make_options(const RetentionFilter& filter) {
   options.max_background_jobs = 6;
   options.max_write_buffer_number = 4;
   options.max_open_files = 512;
-  options.keep_log_file_num = 2;
-  options.max_log_file_size = 16 * kMebibyte;
+  options.info_log = std::make_shared<ErrorLogger>();
   options.compression = rocksdb::kLZ4Compression;
   options.compaction_filter = &filter;
   options.periodic_compaction_seconds = std::uint64_t{24} * 3600;

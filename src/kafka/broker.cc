@@ -58,14 +58,15 @@ std::string get_stream_name(const BrokerOptions& options, const events::EventSto
   return fmt::format("flatlog-{}-{}-{}", store.get_identity().cluster_id, options.topic, store.get_partition_count());
 }
 
-Broker::Broker(BrokerOptions options, const service::Transport& transport, const events::EventStore& store,
+Broker::Broker(BrokerOptions options, const service::Transport& transport, events::EventStore& store,
                const EventPublisher& publisher)
     : options_(validate_options(std::move(options))),
+      transport_(transport),
       offsets_(options_.directory),
       instances_(options_.address, options_.peer_addresses, get_stream_name(options_, store), transport, store,
                  offsets_),
       topics_(options_, store, publisher, instances_),
-      groups_(options_, topics_, offsets_, instances_),
+      groups_(options_, store, topics_, offsets_, instances_),
       apis_(list_apis()) {}
 
 // The highest versions are the last without tagged fields, leader epochs or static members. Clients negotiate them.
@@ -91,11 +92,24 @@ std::vector<Broker::Api> Broker::list_apis() {
 
 void Broker::serve_connection(service::ServiceConnection& connection) {
   ClientState client{connection.get_remote_host(), [&] { return connection.is_closed(); }};
-  for (;;) {
-    connection.set_timeout(kIdleTimeoutNs);
-    Writer response = answer_request(receive_message(connection, kMaxRequestBytes), client);
+  client.certificate_name_hash = connection.get_remote_name_hash();
+  client.may_serve_host = [&](std::string_view host) { return connection.may_serve_host(host); };
+  const bool is_above_limit = ++client_count_ > kMaxClientConnectionCount;
+  const auto decrement_count = [](std::atomic<std::size_t>* count) { --*count; };
+  std::unique_ptr<std::atomic<std::size_t>, decltype(decrement_count)> client_slot(&client_count_);
+  connection.set_timeout(is_above_limit ? kPeerTimeoutNs : kIdleTimeoutNs);
+  std::string message = receive_message(connection, kMaxRequestBytes);
+  if (static_cast<ApiKey>(Reader(message).read_int16()) == ApiKey::kPollPeer) {
+    client_slot.reset();
+  } else if (is_above_limit && transport_.has_access_control()) {
+    // Without access control, the ConnectionServer replaces the oldest connection instead.
+    throw ProtocolError(fmt::format("the limit of {} connections is reached", kMaxClientConnectionCount));
+  }
+  for (;; message = receive_message(connection, kMaxRequestBytes)) {
+    Writer response = answer_request(std::exchange(message, {}), client);
     connection.set_timeout(kWriteTimeoutNs);
     response.send_frame(connection);
+    connection.set_timeout(kIdleTimeoutNs);
   }
 }
 
@@ -108,7 +122,7 @@ Writer Broker::answer_request(std::string_view message, ClientState& client) {
   Exchange exchange{version, request.read_string(), request, response, client};
   const auto api = std::ranges::find(apis_, key, &Api::key);
   if (key == ApiKey::kPollPeer && version == 0) {
-    instances_.answer_poll(request, response);
+    instances_.answer_poll(request, response, client.may_serve_host);
   } else if (key == ApiKey::kApiVersions ||
              (api != apis_.end() && version >= api->min_version && version <= api->max_version)) {
     api->answer_request(exchange);

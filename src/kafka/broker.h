@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "events/event_store.h"
+#include "kafka/fetch_error_gate.h"
 #include "kafka/group_coordinator.h"
 #include "kafka/instance_set.h"
 
@@ -15,6 +16,7 @@ struct BrokerOptions {
   Address address;
   std::vector<Address> peer_addresses;
   bool allows_offset_reset = false;
+  bool follows_log = true;  // Otherwise the stored events are all that it will have.
 };
 
 // What the broker knows of one connection.
@@ -24,8 +26,14 @@ struct ClientState {
   // By partition: an offset that is above the log's end, and the monotonic time of its first fetch.
   std::map<std::int32_t, std::pair<events::Offset, Nanoseconds>> future_offsets;
   MemberName last_member;  // Of the last join.
+  FetchErrorGate error_gate;
+  std::uint64_t certificate_name_hash = 0;  // 0 without TLS.
+  std::function<bool(std::string_view)> may_serve_host = [](std::string_view /*host*/) { return true; };
 };
 
+inline constexpr std::size_t kMaxClientConnectionCount = 1024;
+// Further connections are accepted only to find out whether they are from a peer.
+inline constexpr std::size_t kMaxConnectionCount = kMaxClientConnectionCount + 64;
 inline constexpr Nanoseconds kWaitSliceNs = 100 * kMillisecond;
 
 struct BrokerCounters {
@@ -85,12 +93,18 @@ class TopicApi {
   void answer_fetch(Exchange& exchange);
 
   [[nodiscard]] bool has_partition(std::string_view topic, std::int32_t index) const;
+  // Returns whether the store has had all committed entries since the monotonic `time_ns`, after a wait of up to 5 s.
+  [[nodiscard]] bool wait_until_current(Nanoseconds time_ns, const ClientState& client) const;
   [[nodiscard]] const BrokerCounters& get_counters() const { return counters_; }
 
  private:
   struct PartitionFetch;
+  struct OffsetLookup;
 
-  [[nodiscard]] ErrorCode check_partition(std::string_view topic, std::int32_t index) const;
+  [[nodiscard]] ErrorCode check_leadership() const;
+  void look_up_offset(OffsetLookup& lookup);
+  // Returns the error for a client that needs `offset`, which this instance does not retain.
+  [[nodiscard]] ErrorCode report_gap(events::PartitionIndex partition, events::Offset offset);
   // Adds events while `response_bytes` stays within `max_response_bytes`.
   void read_partition(PartitionFetch& fetch, std::size_t max_response_bytes, std::size_t& response_bytes);
   void write_partition(PartitionFetch& fetch, Exchange& exchange);
@@ -108,8 +122,9 @@ class TopicApi {
 // The requests for groups and their committed offsets.
 class GroupApi {
  public:
-  GroupApi(const BrokerOptions& options, const TopicApi& topics, OffsetStore& offsets, InstanceSet& instances)
-      : options_(options), topics_(topics), offsets_(offsets), instances_(instances) {}
+  GroupApi(const BrokerOptions& options, const events::EventStore& store, const TopicApi& topics, OffsetStore& offsets,
+           InstanceSet& instances)
+      : options_(options), store_(store), topics_(topics), offsets_(offsets), instances_(instances) {}
 
   void answer_find_coordinator(Exchange& exchange);
   void answer_join_group(Exchange& exchange);
@@ -127,23 +142,32 @@ class GroupApi {
   ErrorCode call_coordinator(const std::function<ErrorCode()>& function);
   // Calls `poll_result` with the lock until it returns true. Returns kNotCoordinator if the client or the role is lost.
   ErrorCode wait_for_group(const ClientState& client, const std::function<bool()>& poll_result);
-  // Returns once the changes of the offsets are durable here, and on the reachable peers.
-  void save_offsets();
+  // Discards the members that a peer may have replaced, and returns whether this instance is the primary.
+  // Precondition: mutex_ is locked.
+  bool update_coordinator();
+  // Returns kNone once a change that is not a group's progress can be ordered after all commits that a peer has.
+  [[nodiscard]] ErrorCode wait_until_ordered(const ClientState& client) const;
+  // Returns kNone once the changes of the offsets are durable here, and on the reachable peers.
+  [[nodiscard]] ErrorCode save_offsets(const ClientState& client);
+  // Precondition: mutex_ is locked.
+  [[nodiscard]] ErrorCode delete_group(const std::string& group_id, const ClientState& client);
 
   const BrokerOptions& options_;
+  const events::EventStore& store_;
   const TopicApi& topics_;
   OffsetStore& offsets_;
   InstanceSet& instances_;
   std::mutex mutex_;
   std::condition_variable group_condition_;
   GroupCoordinator coordinator_;
+  std::optional<std::uint64_t> primary_epoch_;  // In which the members joined.
 };
 
 // Thread-safe.
 class Broker {
  public:
   // The references outlive it. Throws Error for an invalid topic name or damaged offsets.
-  Broker(BrokerOptions options, const service::Transport& transport, const events::EventStore& store,
+  Broker(BrokerOptions options, const service::Transport& transport, events::EventStore& store,
          const EventPublisher& publisher);
 
   // Answers requests in order, until the connection ends. Throws ProtocolError.
@@ -167,6 +191,8 @@ class Broker {
   void answer_api_versions(Exchange& exchange) const;
 
   BrokerOptions options_;
+  const service::Transport& transport_;
+  std::atomic<std::size_t> client_count_ = 0;
   OffsetStore offsets_;
   InstanceSet instances_;
   TopicApi topics_;

@@ -47,27 +47,72 @@ void write_group(Writer& response, const Group& group) {
   });
 }
 
+bool is_member_certificate(const std::vector<CommittedOffset>& stored, std::uint64_t name_hash) {
+  return std::ranges::any_of(stored, [&](const CommittedOffset& offset) {
+    return offset.owner.is_member && offset.owner.name_hash == name_hash;
+  });
+}
+
+// Whether a certificate may change `partition` from outside the group. The members of a group own all its partitions.
+// Consumers that assign partitions themselves can share a group id, and each owns those that it has committed.
+bool may_change_partition(const std::vector<CommittedOffset>& stored, std::int32_t partition, std::uint64_t name_hash) {
+  return name_hash == 0 || is_member_certificate(stored, name_hash) ||
+         std::ranges::none_of(stored, [&](const CommittedOffset& offset) {
+           const OffsetOwner& owner = offset.owner;
+           return owner.name_hash != 0 && owner.name_hash != name_hash &&
+                  (owner.is_member || offset.partition == partition);
+         });
+}
+
+// Whether `offset` continues a stored commit.
+bool is_progress(const std::vector<CommittedOffset>& stored, const CommittedOffset& offset) {
+  const auto previous = std::ranges::find(stored, offset.partition, &CommittedOffset::partition);
+  return previous != stored.end() && previous->offset <= offset.offset;
+}
+
 }  // namespace
 
-ErrorCode GroupApi::call_coordinator(const std::function<ErrorCode()>& function) {
-  const bool is_primary = instances_.is_primary();
-  const std::scoped_lock lock(mutex_);
+bool GroupApi::update_coordinator() {
+  const std::optional<std::uint64_t> epoch = instances_.find_primary_epoch();
+  if (std::exchange(primary_epoch_, epoch) != epoch) coordinator_.discard_all_groups();
+  for (const std::string& group_id : offsets_.take_merged_group_ids()) coordinator_.discard_group(group_id);
   coordinator_.set_time(read_monotonic_ns());
+  return epoch.has_value();
+}
+
+ErrorCode GroupApi::call_coordinator(const std::function<ErrorCode()>& function) {
+  const std::scoped_lock lock(mutex_);
   group_condition_.notify_all();
-  return is_primary ? function() : kNotCoordinator;
+  return update_coordinator() ? function() : kNotCoordinator;
 }
 
 ErrorCode GroupApi::wait_for_group(const ClientState& client, const std::function<bool()>& poll_result) {
   for (std::unique_lock lock(mutex_);; group_condition_.wait_for(lock, std::chrono::nanoseconds(kWaitSliceNs))) {
-    coordinator_.set_time(read_monotonic_ns());
+    if (!update_coordinator()) return kNotCoordinator;
     if (poll_result()) break;
-    if (client.is_closed() || !instances_.is_primary()) return kNotCoordinator;
+    if (client.is_closed()) return kNotCoordinator;
   }
   group_condition_.notify_all();
   return kNone;
 }
 
-void GroupApi::save_offsets() { instances_.wait_for_replication(offsets_.sync_offsets()); }
+// Commits are ordered by the instance's last index, so one on an instance that is behind can lose against an earlier
+// one of an absent peer. That is harmless only if it is progress: the group has processed the events up to both.
+ErrorCode GroupApi::wait_until_ordered(const ClientState& client) const {
+  if (!instances_.is_primary()) return kNotCoordinator;
+  const bool has_all_commits = instances_.count_unreachable_peers() == 0;
+  return has_all_commits || topics_.wait_until_current(read_monotonic_ns(), client) ? kNone
+                                                                                    : kCoordinatorLoadInProgress;
+}
+
+ErrorCode GroupApi::save_offsets(const ClientState& client) {
+  const std::uint64_t sequence = offsets_.get_sequence();
+  while (!offsets_.wait_until_durable(sequence, kWaitSliceNs)) {
+    if (offsets_.has_write_failure() || client.is_closed() || !instances_.is_primary()) return kNotCoordinator;
+  }
+  instances_.wait_for_replication(sequence);
+  return kNone;
+}
 
 void GroupApi::answer_find_coordinator(Exchange& exchange) {
   exchange.request.read_string();  // The primary coordinates every group.
@@ -171,12 +216,24 @@ void GroupApi::answer_offset_commit(Exchange& exchange) {
     offsets.push_back({name.group_id, index, offset, std::string(metadata)});
     return Partition{index};
   });
+  const std::uint64_t name_hash = exchange.client.certificate_name_hash;
+  ErrorCode error = std::ranges::all_of(offsets, std::bind_front(is_progress, offsets_.list_offsets(name.group_id)))
+                        ? kNone
+                        : wait_until_ordered(exchange.client);
   // Under the lock, so that the member cannot lose its partitions between the check and the change.
-  const ErrorCode error = call_coordinator([&] {
+  const auto store_offsets = [&] {
     if (const ErrorCode refusal = coordinator_.check_commit(name); refusal != kNone) return refusal;
-    return offsets_.commit_offsets(std::move(offsets)) ? kNone : kInvalidCommitOffsetSize;
-  });
-  if (error == kNone) save_offsets();
+    const std::vector<CommittedOffset> stored = offsets_.list_offsets(name.group_id);
+    const bool is_member = name.generation >= 0 || is_member_certificate(stored, name_hash);
+    for (CommittedOffset& offset : offsets) {
+      if (!is_member && !may_change_partition(stored, offset.partition, name_hash)) return kGroupAuthorizationFailed;
+      offset.owner = {name_hash, is_member};
+    }
+    return offsets_.commit_offsets(std::move(offsets), store_.get_status().last.index) ? kNone
+                                                                                       : kInvalidCommitOffsetSize;
+  };
+  if (error == kNone) error = call_coordinator(store_offsets);
+  if (error == kNone) error = save_offsets(exchange.client);
   exchange.write_throttle_time(3);
   write_topics(exchange.response, topics,
                [&](Partition& partition) { exchange.response.write_error(error != kNone ? error : partition.error); });
@@ -184,7 +241,11 @@ void GroupApi::answer_offset_commit(Exchange& exchange) {
 
 void GroupApi::answer_offset_fetch(Exchange& exchange) {
   const std::string_view group_id = exchange.request.read_string();
-  const ErrorCode error = instances_.is_primary() ? kNone : kNotCoordinator;
+  const bool has_all_offsets = instances_.has_merged_all_peers();
+  // librdkafka repeats the request after kCoordinatorLoadInProgress, but passes kNotCoordinator to the application.
+  ErrorCode error = kNone;
+  if (!instances_.is_primary())
+    error = instances_.list_instances().empty() ? kCoordinatorLoadInProgress : kNotCoordinator;
   const std::vector<CommittedOffset> offsets =
       error == kNone ? offsets_.list_offsets(group_id) : std::vector<CommittedOffset>();
   struct Partition {
@@ -192,11 +253,15 @@ void GroupApi::answer_offset_fetch(Exchange& exchange) {
     const CommittedOffset* committed = nullptr;
   };
   const bool asks_for_all = Reader(exchange.request).read_int32() == -1;
+  bool lacks_offset = asks_for_all && offsets.size() < store_.get_partition_count();
   auto topics = read_topics(exchange.request, [&](std::string_view topic, std::int32_t index) {
     const auto committed = std::ranges::find(offsets, index, &CommittedOffset::partition);
+    if (committed == offsets.end() && topics_.has_partition(topic, index)) lacks_offset = true;
     return Partition{index, topic == options_.topic && committed != offsets.end() ? &*committed : nullptr};
   });
-  if (asks_for_all && !offsets.empty()) {
+  // Without an offset, a consumer skips to the end by default.
+  if (error == kNone && lacks_offset && !has_all_offsets) error = kCoordinatorLoadInProgress;
+  if (asks_for_all && error == kNone && !offsets.empty()) {
     topics.push_back({options_.topic, {}});
     for (const CommittedOffset& offset : offsets) topics.back().second.push_back({offset.partition, &offset});
   }
@@ -247,20 +312,33 @@ void GroupApi::answer_list_groups(Exchange& exchange) {
   });
 }
 
+ErrorCode GroupApi::delete_group(const std::string& group_id, const ClientState& client) {
+  if (coordinator_.find_group(group_id) != nullptr) return kNonEmptyGroup;
+  const std::vector<CommittedOffset> stored = offsets_.list_offsets(group_id);
+  if (stored.empty()) return instances_.has_merged_all_peers() ? kGroupIdNotFound : kCoordinatorLoadInProgress;
+  std::vector<CommittedOffset> deletions;
+  for (const CommittedOffset& offset : stored) {
+    if (!may_change_partition(stored, offset.partition, client.certificate_name_hash)) return kGroupAuthorizationFailed;
+    deletions.push_back({group_id, offset.partition});
+  }
+  CHECK(offsets_.commit_offsets(std::move(deletions), store_.get_status().last.index));
+  return kNone;
+}
+
 void GroupApi::answer_delete_groups(Exchange& exchange) {
+  const ErrorCode order_error = wait_until_ordered(exchange.client);
+  std::vector<std::pair<std::string, ErrorCode>> results;
+  for (const std::string& group_id : read_group_ids(exchange.request)) {
+    results.emplace_back(group_id, order_error != kNone ? order_error : call_coordinator([&] {
+                           return delete_group(group_id, exchange.client);
+                         }));
+  }
+  const ErrorCode save_error = save_offsets(exchange.client);
   exchange.write_throttle_time(0);
-  exchange.response.write_array(read_group_ids(exchange.request), [&](const std::string& group_id) {
-    exchange.response.write_string(group_id);
-    exchange.response.write_error(call_coordinator([&] {
-      if (coordinator_.find_group(group_id) != nullptr) return kNonEmptyGroup;
-      std::vector<CommittedOffset> offsets = offsets_.list_offsets(group_id);
-      if (offsets.empty()) return kGroupIdNotFound;
-      for (CommittedOffset& offset : offsets) offset = {group_id, offset.partition};
-      CHECK(offsets_.commit_offsets(std::move(offsets)));
-      return kNone;
-    }));
+  exchange.response.write_array(results, [&](const auto& result) {
+    exchange.response.write_string(result.first);
+    exchange.response.write_error(result.second != kNone ? result.second : save_error);
   });
-  save_offsets();
 }
 
 }  // namespace flatlog::kafka

@@ -90,6 +90,10 @@ class GroupCoordinator {
   // Refuses a member that has lost its partitions, and a commit from outside a group that has members.
   ErrorCode check_commit(const MemberName& name);
 
+  // Makes its members unknown.
+  void discard_group(const std::string& group_id) { groups_.erase(group_id); }
+  void discard_all_groups() { groups_.clear(); }
+
   // Returns null for a group without members.
   const Group* find_group(const std::string& group_id) { return advance_group(group_id); }
   const std::map<std::string, Group>& get_groups();

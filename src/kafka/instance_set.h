@@ -9,60 +9,94 @@
 
 namespace flatlog::kafka {
 
+inline constexpr Nanoseconds kPeerTimeoutNs = 3 * kSecond;
+
 struct Instance {
   Address address;
-  bool has_started = false;          // Its store has.
-  Nanoseconds current_since_ns = 0;  // The wall time since which it has been current, or 0.
+  bool has_started = false;          // Its store has, and it has tried all peers.
+  Nanoseconds current_since_ns = 0;  // The wall time since which it has been current and could write offsets, or 0.
 
   // The same on every instance.
   [[nodiscard]] std::int32_t get_node_id() const;
 };
 
-// Thread-safe.
+// A process that was paused counts as newly started, since a peer may have taken over. Thread-safe.
 class InstanceSet {
  public:
   // The references outlive it. `stream_name` must be equal on all instances.
   InstanceSet(const Address& address, std::span<const Address> peer_addresses, std::string stream_name,
-              const service::Transport& transport, const events::EventStore& store, OffsetStore& offsets);
+              const service::Transport& transport, events::EventStore& store, OffsetStore& offsets);
 
   ~InstanceSet();
   InstanceSet(const InstanceSet&) = delete;
   InstanceSet& operator=(const InstanceSet&) = delete;
 
   // Returns the reachable instances. The first is the primary, which leads all partitions and coordinates all groups:
-  // the one that has been current for longest. Empty until each peer has been tried once.
+  // the one that has been current for longest. Empty until each peer has been tried once, and while a peer runs that
+  // this instance cannot poll.
   [[nodiscard]] std::vector<Instance> list_instances();
-  [[nodiscard]] bool is_primary();
+  // Returns nullopt unless this instance is the primary. The value changes whenever it has not been in between.
+  [[nodiscard]] std::optional<std::uint64_t> find_primary_epoch();
+  [[nodiscard]] bool is_primary() { return find_primary_epoch().has_value(); }
+  // Gives up the primary's role if a current peer retains `offset` of `partition`, and returns whether one does.
+  bool hand_over_to_retaining_peer(events::PartitionIndex partition, events::Offset offset);
+  // Whether it has merged the offsets of every peer since its start. Until then, a peer may have any commit.
+  [[nodiscard]] bool has_merged_all_peers();
+  // Includes those that answer, but have not stored a commit in time.
   [[nodiscard]] std::size_t count_unreachable_peers() const;
 
-  // Answers ApiKey::kPollPeer.
-  void answer_poll(Reader& request, Writer& response);
-  // Returns once each reachable peer has stored the changes up to `sequence`, or after a timeout.
+  // Answers ApiKey::kPollPeer. `may_serve_host` tells whether the sender's certificate names a host.
+  void answer_poll(Reader& request, Writer& response, const std::function<bool(std::string_view)>& may_serve_host);
+  // Returns once each running peer has stored the changes up to `sequence`, or after a timeout.
   void wait_for_replication(std::uint64_t sequence);
 
  private:
   struct Peer {
     Instance instance;
+    std::vector<events::Offset> start_offsets;  // By partition. Version 0.4 sends none.
     bool was_tried = false;
+    bool was_merged = false;
     bool is_reachable = false;
+    bool has_polled = false;  // Since the last failed attempt to reach it.
+    bool has_other_history = false;
+    Nanoseconds request_time_ns = 0;  // Of the last dial or poll to it.
+    Nanoseconds poll_time_ns = 0;     // Of its last poll that followed an answer.
+    Nanoseconds one_way_time_ns = 0;  // Since which such polls have been arriving while it was unreachable.
     std::uint64_t acknowledged_sequence = 0;
+    std::uint64_t overdue_sequence = 0;
     std::jthread thread;
+
+    // Whether its polls have been arriving for kPeerTimeoutNs while it was unreachable.
+    [[nodiscard]] bool has_one_way_link() const;
   };
 
-  // Precondition for both: mutex_ is locked.
+  // Precondition for these three: mutex_ is locked.
+  void detect_pause();
   void update_local_instance();
-  [[nodiscard]] bool has_tried_all_peers() const;
+  std::vector<Instance> rank_instances();
+  void monitor_role(const std::stop_token& stop_token);
   void follow_peer(Peer& peer, const std::stop_token& stop_token);
   void poll_peer(Peer& peer, const std::stop_token& stop_token);
+  void start_request(Peer& peer);
+  // Returns whether the offsets of `peer`, whose events end at `last`, can be merged now. Throws Error if they never
+  // can.
+  bool check_history(Peer& peer, bool is_current, const events::EntryPosition& last);
+  void write_partition_offsets(Index origin_index, Writer& response) const;
 
   std::string stream_name_;
   const service::Transport& transport_;
-  const events::EventStore& store_;
+  events::EventStore& store_;
   OffsetStore& offsets_;
+  const bool is_new_store_ = !store_.get_status().has_started;
   mutable std::mutex mutex_;
   std::condition_variable_any peer_condition_;
   Instance local_;
+  bool knows_peer_states_ = false;
+  std::uint64_t epoch_ = 0;
+  Nanoseconds activity_time_ns_;    // Of the last detect_pause.
+  Nanoseconds resume_time_ns_ = 0;  // The end of the last pause.
   std::list<Peer> peers_;
+  std::jthread monitor_;
 };
 
 }  // namespace flatlog::kafka

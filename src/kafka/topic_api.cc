@@ -19,6 +19,26 @@ constexpr std::int32_t kMaxFetchBytes = 8 * kMebibyte;
 constexpr Nanoseconds kMaxFetchWaitNs = 60 * kSecond;
 // Covers the error of EventStore::get_up_to_date_time_ns, which is a few network delays.
 constexpr Nanoseconds kBeyondLogMarginNs = 5 * kSecond;
+constexpr Nanoseconds kCurrentTimeoutNs = 5 * kSecond;
+// An earlier end skips no event. librdkafka asks for one partition at a time, and would otherwise wait for a
+// heartbeat of the stream each time.
+constexpr Nanoseconds kMaxEndOffsetAgeNs = kSecond;
+
+// Clients pass these to the application, and handle the others themselves.
+bool is_data_error(ErrorCode error) { return error == kOffsetOutOfRange || error == kCorruptMessage; }
+
+void separate_errors_from_records(auto& fetches, FetchErrorGate& gate) {
+  for (auto& fetch : fetches) {
+    if (fetch.event_count != 0) fetch.error = kNone;  // The next fetch reports it.
+    if (fetch.error != kUnknownTopicOrPartition)
+      gate.add_partition(fetch.index, fetch.event_count, is_data_error(fetch.error));
+  }
+  const FetchContent content = gate.select_content();
+  for (auto& fetch : fetches) {
+    if (content != FetchContent::kErrors && is_data_error(fetch.error)) fetch.error = kNone;
+    if (content != FetchContent::kRecords) fetch.records = {};
+  }
+}
 
 }  // namespace
 
@@ -28,16 +48,38 @@ struct TopicApi::PartitionFetch {
   Offset next_offset = 0;
   std::size_t max_bytes = 0;
   RecordWriter records;
+  std::uint64_t event_count = 0;
   bool is_full = false;
+};
+
+struct TopicApi::OffsetLookup {
+  std::int32_t index = 0;
+  ErrorCode error = kNone;
+  std::int64_t requested_timestamp_ms = 0;
+  std::int64_t timestamp_ms = -1;
+  std::int64_t offset = kNoOffset;
 };
 
 bool TopicApi::has_partition(std::string_view topic, std::int32_t index) const {
   return topic == options_.topic && index >= 0 && std::cmp_less(index, store_.get_partition_count());
 }
 
-ErrorCode TopicApi::check_partition(std::string_view topic, std::int32_t index) const {
-  if (!has_partition(topic, index)) return kUnknownTopicOrPartition;
-  return store_.get_status().has_started ? kNone : kNotLeaderOrFollower;
+// Clients look for another leader only after this error.
+ErrorCode TopicApi::check_leadership() const {
+  return store_.get_status().has_started && instances_.is_primary() ? kNone : kNotLeaderOrFollower;
+}
+
+bool TopicApi::wait_until_current(Nanoseconds time_ns, const ClientState& client) const {
+  const Nanoseconds deadline_ns = read_monotonic_ns() + kCurrentTimeoutNs;
+  while (options_.follows_log && store_.get_up_to_date_time_ns() < std::max<Nanoseconds>(time_ns, 1)) {
+    if (read_monotonic_ns() >= deadline_ns || client.is_closed()) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  }
+  return true;
+}
+
+ErrorCode TopicApi::report_gap(PartitionIndex partition, Offset offset) {
+  return instances_.hand_over_to_retaining_peer(partition, offset) ? kNotLeaderOrFollower : kOffsetOutOfRange;
 }
 
 void TopicApi::answer_metadata(Exchange& exchange) {
@@ -77,44 +119,68 @@ void TopicApi::answer_metadata(Exchange& exchange) {
   });
 }
 
+void TopicApi::look_up_offset(OffsetLookup& lookup) {
+  const auto partition = static_cast<PartitionIndex>(lookup.index);
+  const std::int64_t timestamp_ms = lookup.requested_timestamp_ms;
+  if (timestamp_ms == kLatestTimestamp || timestamp_ms == kEarliestTimestamp) {
+    const events::PartitionRange range = store_.get_range(partition);
+    lookup.offset = static_cast<std::int64_t>(timestamp_ms == kLatestTimestamp ? range.end_offset : range.start_offset);
+    return;
+  }
+  if (timestamp_ms < 0) {
+    lookup.error = kInvalidRequest;
+    return;
+  }
+  try {
+    const Nanoseconds timestamp_ns = std::min(timestamp_ms, kNoDeadline / kMillisecond) * kMillisecond;
+    const std::optional<Event> event = store_.find_event_by_time(partition, timestamp_ns);
+    // After the search, during which the retention may have deleted events.
+    const Offset start_offset = store_.get_range(partition).start_offset;
+    if (start_offset != 0 && timestamp_ns <= store_.get_status().first.timestamp_ns) {
+      lookup.error = report_gap(partition, start_offset - 1);
+    }
+    if (lookup.error == kOffsetOutOfRange) {
+      ++counters_.gap_count;
+      lookup.error = options_.allows_offset_reset ? kNone : kPolicyViolation;
+    }
+    if (!event || lookup.error != kNone) return;
+    lookup.timestamp_ms = event->timestamp_ns / kMillisecond;
+    lookup.offset = static_cast<std::int64_t>(event->offset);
+  } catch (const Error& error) {
+    report_read_failure(error);
+    lookup.error = kCorruptMessage;
+  }
+}
+
 void TopicApi::answer_list_offsets(Exchange& exchange) {
+  const Nanoseconds arrival_time_ns = read_monotonic_ns();
   Reader& request = exchange.request;
   request.read_int32();                            // Replica id.
   if (exchange.version >= 2) request.read_int8();  // Isolation level. All events are committed.
-  struct Partition {
-    std::int32_t index = 0;
-    ErrorCode error = kNone;
-    std::int64_t timestamp_ms = -1;
-    std::int64_t offset = kNoOffset;
-  };
+  const ErrorCode role_error = check_leadership();
   auto topics = read_topics(request, [&](std::string_view topic, std::int32_t index) {
-    const std::int64_t timestamp_ms = request.read_int64();
-    Partition result{index, check_partition(topic, index)};
-    if (result.error != kNone) return result;
-    const auto partition = static_cast<PartitionIndex>(index);
-    if (timestamp_ms == kLatestTimestamp || timestamp_ms == kEarliestTimestamp) {
-      const events::PartitionRange range = store_.get_range(partition);
-      result.offset =
-          static_cast<std::int64_t>(timestamp_ms == kLatestTimestamp ? range.end_offset : range.start_offset);
-      return result;
-    }
-    if (timestamp_ms < 0) return Partition{index, kInvalidRequest};
-    try {
-      if (const auto event =
-              store_.find_event_by_time(partition, std::min(timestamp_ms, kNoDeadline / kMillisecond) * kMillisecond)) {
-        result = {index, kNone, event->timestamp_ns / kMillisecond, static_cast<std::int64_t>(event->offset)};
-      }
-    } catch (const Error& error) {
-      report_read_failure(error);
-      result.error = kCorruptMessage;
-    }
-    return result;
+    return OffsetLookup{index, has_partition(topic, index) ? role_error : kUnknownTopicOrPartition,
+                        request.read_int64()};
   });
+  // The end of a partition, and the absence of an event, are known only on an instance that is current.
+  bool has_timed_out = false;
+  for (OffsetLookup& lookup : topics | std::views::values | std::views::join) {
+    const bool is_latest = lookup.requested_timestamp_ms == kLatestTimestamp;
+    if (lookup.error == kNone && !is_latest) look_up_offset(lookup);
+    if (lookup.error != kNone || lookup.offset != kNoOffset) continue;
+    has_timed_out =
+        has_timed_out || !wait_until_current(arrival_time_ns - (is_latest ? kMaxEndOffsetAgeNs : 0), exchange.client);
+    if (has_timed_out) {
+      lookup.error = kLeaderNotAvailable;
+    } else {
+      look_up_offset(lookup);
+    }
+  }
   exchange.write_throttle_time(2);
-  write_topics(exchange.response, topics, [&](Partition& partition) {
-    exchange.response.write_error(partition.error);
-    exchange.response.write_int64(partition.timestamp_ms);
-    exchange.response.write_int64(partition.offset);
+  write_topics(exchange.response, topics, [&](OffsetLookup& lookup) {
+    exchange.response.write_error(lookup.error);
+    exchange.response.write_int64(lookup.timestamp_ms);
+    exchange.response.write_int64(lookup.offset);
   });
 }
 
@@ -131,7 +197,8 @@ void TopicApi::answer_fetch(Exchange& exchange) {
     if (exchange.version >= 9) request.read_int32();  // Leader epoch.
     const std::int64_t offset = request.read_int64();
     if (exchange.version >= 5) request.read_int64();  // A follower's start offset.
-    return PartitionFetch{index, offset < 0 ? kOffsetOutOfRange : check_partition(topic, index),
+    const ErrorCode error = offset < 0 ? kOffsetOutOfRange : kNone;
+    return PartitionFetch{index, has_partition(topic, index) ? error : kUnknownTopicOrPartition,
                           static_cast<Offset>(offset), read_size()};
   });
   auto fetches = topics | std::views::values | std::views::join;
@@ -144,8 +211,10 @@ void TopicApi::answer_fetch(Exchange& exchange) {
   std::size_t response_bytes = 0;
   for (;;) {
     const Index last_index = store_.get_status().last.index;
+    const ErrorCode role_error = check_leadership();
     bool is_final = false;
     for (PartitionFetch& fetch : fetches) {
+      if (fetch.error == kNone) fetch.error = role_error;
       if (fetch.error == kNone) read_partition(fetch, max_bytes, response_bytes);
       if (fetch.error == kNone && fetch.next_offset > events::get_offset_after(last_index) &&
           is_beyond_log(fetch, exchange.client)) {
@@ -158,6 +227,8 @@ void TopicApi::answer_fetch(Exchange& exchange) {
     store_.wait_for_entry_after(last_index, std::min(remaining_ns, kWaitSliceNs));
   }
 
+  separate_errors_from_records(fetches, exchange.client.error_gate);
+
   Writer& response = exchange.response;
   exchange.write_throttle_time(1);
   if (exchange.version >= 7) {
@@ -165,20 +236,22 @@ void TopicApi::answer_fetch(Exchange& exchange) {
     response.write_int32(0);  // Session id.
   }
   write_topics(response, topics, [&](PartitionFetch& fetch) { write_partition(fetch, exchange); });
-  counters_.sent_bytes += response_bytes;
 }
 
 void TopicApi::write_partition(PartitionFetch& fetch, Exchange& exchange) {
   Writer& response = exchange.response;
   const std::string_view records = fetch.records.finish_records();
-  if (!records.empty()) fetch.error = kNone;  // The next fetch reports it.
+  if (!records.empty()) {
+    counters_.sent_event_count += fetch.event_count;
+    counters_.sent_bytes += records.size();
+  }
   if (fetch.error == kOffsetOutOfRange) {
     ++counters_.gap_count;
     // By default, clients answer kOffsetOutOfRange by skipping to the end.
     if (!options_.allows_offset_reset) fetch.error = kPolicyViolation;
   }
   events::PartitionRange range{~Offset{0}, ~Offset{0}};
-  if (fetch.error == kNone) {
+  if (fetch.error == kNone && store_.get_status().has_started) {
     range = store_.get_range(static_cast<PartitionIndex>(fetch.index));
     // Clients detect the end by an offset that equals the high watermark.
     range.end_offset = std::max(range.end_offset,
@@ -196,7 +269,6 @@ void TopicApi::write_partition(PartitionFetch& fetch, Exchange& exchange) {
 // A partition's first event may exceed its share, and a response's first event may exceed both limits.
 void TopicApi::read_partition(PartitionFetch& fetch, std::size_t max_response_bytes, std::size_t& response_bytes) {
   std::string value;
-  std::uint64_t event_count = 0;
   const auto append_event = [&](const Event& event, const events::EventLocation& /*location*/) {
     value.clear();
     publisher_.format_value(event, value);
@@ -208,18 +280,17 @@ void TopicApi::read_partition(PartitionFetch& fetch, std::size_t max_response_by
     fetch.records.append_record(event, value);
     fetch.next_offset = event.offset + 1;
     response_bytes += fetch.records.get_size_bytes() - previous_bytes;
-    ++event_count;
+    ++fetch.event_count;
     return true;
   };
   try {
-    if (!store_.read_events(static_cast<PartitionIndex>(fetch.index), fetch.next_offset, append_event)) {
-      fetch.error = kOffsetOutOfRange;
-    }
+    const auto partition = static_cast<PartitionIndex>(fetch.index);
+    if (!store_.read_events(partition, fetch.next_offset, append_event))
+      fetch.error = report_gap(partition, fetch.next_offset);
   } catch (const Error& error) {
     report_read_failure(error);
     fetch.error = kCorruptMessage;
   }
-  if (event_count != 0) counters_.sent_event_count += event_count;
 }
 
 // Another instance, or this one before a restart, may have been ahead. So the offset is from another log only if this

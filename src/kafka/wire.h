@@ -45,6 +45,7 @@ enum class ErrorCode : std::int16_t {
   kLeaderNotAvailable = 5,
   kNotLeaderOrFollower = 6,
   kOffsetMetadataTooLarge = 12,
+  kCoordinatorLoadInProgress = 14,
   kCoordinatorNotAvailable = 15,
   kNotCoordinator = 16,
   kIllegalGeneration = 22,
@@ -55,6 +56,7 @@ enum class ErrorCode : std::int16_t {
   kRebalanceInProgress = 27,
   kInvalidCommitOffsetSize = 28,
   kTopicAuthorizationFailed = 29,
+  kGroupAuthorizationFailed = 30,
   kClusterAuthorizationFailed = 31,
   kUnsupportedVersion = 35,
   kInvalidRequest = 42,
@@ -83,6 +85,7 @@ class Reader {
   std::int64_t read_int64() { return static_cast<std::int64_t>(read_integer(8)); }
   std::string_view read_string() { return take_bytes(read_int16()); }
   std::string_view read_bytes() { return take_bytes(read_int32()); }
+  [[nodiscard]] bool is_at_end() const { return unread_.empty(); }
 
   // Calls `read_element` for each element. Returns false for a null array.
   template <typename Function>

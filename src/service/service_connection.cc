@@ -39,6 +39,11 @@ class ScopedPipeSignalBlock {
   sigset_t previous_signals_{};
 };
 
+bool has_host_name(X509* certificate, const std::string& host) {
+  return X509_check_ip_asc(certificate, host.c_str(), 0) == 1 ||
+         X509_check_host(certificate, host.data(), host.size(), X509_CHECK_FLAG_NEVER_CHECK_SUBJECT, nullptr) == 1;
+}
+
 void check_remote_user(int socket) {
   const std::optional<uid_t> user_id = find_remote_user_id(socket);
   if (user_id && (*user_id == 0 || *user_id == geteuid())) return;
@@ -101,6 +106,10 @@ std::string ServiceConnection::get_remote_host() const {
   return addresses ? format_numeric_host(addresses->remote) : "unknown";
 }
 
+bool ServiceConnection::may_serve_host(std::string_view host) const {
+  return !tls_ || has_host_name(remote_certificate_.get(), std::string(host));
+}
+
 void ServiceConnection::wait_for_socket(short events) const {
   const Nanoseconds timeout_ns = deadline_ns_ - read_monotonic_ns();
   pollfd request{.fd = socket_.get(), .events = events};
@@ -134,12 +143,8 @@ void Transport::check_server_address(const Address& address) const {
   check_host(address);
   if (!tls_) return;
   const SslPointer ssl = tls_->create_ssl();
-  X509* certificate = SSL_get_certificate(ssl.get());
   const std::string host(address.get_host());
-  if (X509_check_ip_asc(certificate, host.c_str(), 0) == 1 ||
-      X509_check_host(certificate, host.data(), host.size(), X509_CHECK_FLAG_NEVER_CHECK_SUBJECT, nullptr) == 1) {
-    return;
-  }
+  if (has_host_name(SSL_get_certificate(ssl.get()), host)) return;
   throw_error(
       "{0}.pem does not name the host {1}; run `flatlog admin issue-certificate --name {0} --role subscriber --host "
       "{1}`",
@@ -211,6 +216,8 @@ void Transport::run_handshake(ServiceConnection& connection, SslPointer ssl, Tls
   if (revocation_filter_.is_revoked(subject.get_stamp())) {
     throw_error("the certificate {} is revoked", subject.get_display_name());
   }
+  connection.remote_certificate_.reset(SSL_get1_peer_certificate(&handshake.get_ssl()));
+  connection.remote_name_hash_ = subject.get_stamp().name_hash;
   connection.tls_->enlarge_buffers();
 }
 

@@ -42,6 +42,10 @@ class ServiceConnection {
   // Whether either side has ended the connection.
   [[nodiscard]] bool is_closed() const { return has_input_ended(socket_.get()); }
   [[nodiscard]] std::string get_remote_host() const;
+  // Identifies the remote certificate across renewals. 0 without TLS.
+  [[nodiscard]] std::uint64_t get_remote_name_hash() const { return remote_name_hash_; }
+  // Whether the remote certificate names `host`. True without TLS.
+  [[nodiscard]] bool may_serve_host(std::string_view host) const;
 
  private:
   friend class Transport;
@@ -50,6 +54,8 @@ class ServiceConnection {
 
   FileDescriptor socket_;
   std::unique_ptr<TlsStream> tls_;
+  OpensslPointer<X509, X509_free> remote_certificate_;
+  std::uint64_t remote_name_hash_ = 0;
   RevocationFilter::Registration registration_;
   Nanoseconds deadline_ns_ = 0;
 };

@@ -2,6 +2,7 @@
 
 import json
 import random
+import shutil
 import socket
 import subprocess
 import time
@@ -41,6 +42,7 @@ def reserve_port() -> socket.socket:
 class EventInstance:
     def __init__(self, cluster: Any, name: str) -> None:
         self.cluster = cluster
+        self.config_path = None  # Instead of the cluster's.
         self.directory = cluster.config_path.parent / name
         self.reservations = [reserve_port() for _ in range(3)]
         kafka_port, http_port, self.metrics_port = (reservation.getsockname()[1] for reservation in self.reservations)
@@ -49,9 +51,9 @@ class EventInstance:
 
     def get_command(self, *options: object) -> list[str]:
         return [str(argument) for argument in (
-            EXECUTABLE, "events", "--config", self.cluster.config_path, "--directory", self.directory,
-            "--partitions", PARTITION_COUNT, "--kafka-address", self.address, "--metrics-port", self.metrics_port,
-            *options)]
+            EXECUTABLE, "events", "--config", self.config_path or self.cluster.config_path,
+            "--directory", self.directory, "--partitions", PARTITION_COUNT, "--kafka-address", self.address,
+            "--metrics-port", self.metrics_port, *options)]
 
     def start(self, *options: object) -> "EventInstance":
         self.process = subprocess.Popen(self.get_command(*options))
@@ -124,6 +126,17 @@ def execute_commands(cluster: Any, payloads: list[bytes]) -> int:
     """Returns the last index."""
     with Client(cluster.config_path, timeout_s=TIMEOUT_S) as client:
         return max(completion.log_index for completion in client.execute_commands(payloads))
+
+
+def roll_back_all_disks(cluster: Any, event_directory: Any) -> None:
+    """Starts the cluster with empty logs, and keeps `event_directory`."""
+    cluster.kill_nodes()
+    for path in cluster.config_path.parent.iterdir():
+        if path not in (cluster.config_path, event_directory):
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+    cluster.format_voters()
+    cluster.start_stopped_nodes()
+    cluster.wait_until_recovered()
 
 
 def make_deposits(count: int, user_data_bytes: int = 0) -> list[bytes]:

@@ -3,14 +3,13 @@
 import collections
 import json
 import random
-import shutil
 import subprocess
 import time
 
 import pytest
 from confluent_kafka import KafkaError, KafkaException, TopicPartition
 from event_instance import (PARTITION_COUNT, TOPIC, create_consumer, execute_commands, make_deposits,
-                            make_mixed_commands, read_records)
+                            make_mixed_commands, read_records, roll_back_all_disks)
 from kafka.partitioner.default import murmur2
 from local_cluster import REPOSITORY_ROOT, TIMEOUT_S, wait_until
 
@@ -132,13 +131,7 @@ def test_another_history_is_an_error(start_cluster, create_instance):
     assert "partition_count=4, not 5" in subprocess.run(
         [*instance.get_command()[:6], "--partitions=5"], stderr=subprocess.PIPE, text=True, timeout=TIMEOUT_S).stderr
 
-    cluster.kill_nodes()
-    for path in cluster.config_path.parent.iterdir():
-        if path not in (cluster.config_path, instance.directory):
-            shutil.rmtree(path) if path.is_dir() else path.unlink()
-    cluster.format_voters()
-    cluster.start_stopped_nodes()
-    cluster.wait_until_recovered()
+    roll_back_all_disks(cluster, instance.directory)
     assert instance.run_until_failure().returncode == 4
     execute_commands(cluster, make_deposits(200))
     assert instance.run_until_failure().returncode == 5

@@ -1,6 +1,7 @@
 """`flatlog history` and the HTTP resources, compared with the stream of events."""
 
 import json
+import resource
 import shutil
 import socket
 import ssl
@@ -117,6 +118,18 @@ def test_index_is_rebuilt_after_a_repair_that_starts_earlier(start_cluster, crea
     start_history(instance) if repairs_with_history else instance.start()
     instance.wait_for_index(last_index, "events_durable_index").kill()
     assert len(read_history(start_history(instance), "account", 1, "--min-index", last_index)[0]) == 100
+
+
+def test_failed_writes_end_the_instance_with_their_cause(start_cluster, create_instance):
+    cluster = start_cluster()
+    instance = create_instance(cluster)
+    instance.process = subprocess.Popen(instance.get_command("--http-address", instance.http_address),
+                                        stderr=subprocess.PIPE, text=True)
+    instance.wait_for_index(execute_commands(cluster, make_deposits(10)), "history_complete_index")
+    resource.prlimit(instance.process.pid, resource.RLIMIT_FSIZE, (0, 0))
+    execute_commands(cluster, make_deposits(10))
+    assert ".events: File too large" in instance.process.communicate(timeout=TIMEOUT_S)[1]
+    assert instance.process.returncode == 1
 
 
 def test_tls_needs_the_subscriber_role(start_cluster, create_instance):

@@ -21,7 +21,7 @@ add_embedded_server(initial_embedded_server 2)
 file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
 add_executable(cluster_test ${sources})
 flatlog_set_compile_options(cluster_test)
-target_link_libraries(cluster_test PRIVATE flatlog_cluster_harness flatlog_audit flatlog_operations flatlog_bench GTest::gtest_main)
+target_link_libraries(cluster_test PRIVATE flatlog_cluster_harness flatlog_events flatlog_operations flatlog_bench GTest::gtest_main)
 target_compile_definitions(cluster_test PRIVATE FLATLOG_EMBEDDED_SERVER="$<TARGET_FILE:embedded_server>"
                                                 FLATLOG_CHANGED_SERVER="$<TARGET_FILE:changed_embedded_server>"
                                                 FLATLOG_INITIAL_SERVER="$<TARGET_FILE:initial_embedded_server>")

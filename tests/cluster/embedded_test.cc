@@ -6,6 +6,7 @@
 #include <future>
 
 #include "cluster/test_cluster.h"
+#include "events/event_follower.h"
 #include "flatlog/backup.h"
 #include "flatlog/client.h"
 #include "flatlog/subscriber.h"
@@ -325,6 +326,26 @@ TEST(EmbeddedUpgradeTest, NewVersionTakesEffectAfterTheLastMemberAndKeepsHistory
   restore_backup(backup, restored, kVersion2);
   restored.start_servers(kVersion2);
   EXPECT_EQ(restored.pay_amount(100).total, 2500);
+}
+
+TEST(EmbeddedUpgradeTest, EventServerPublishesNoResultThatTheLogContradicts) {
+  EmbeddedCluster cluster;
+  cluster.create_cluster(kVersion1);
+  for (const std::uint64_t total : {800, 1600}) ASSERT_EQ(cluster.pay_amount(800).total, total);
+  events::EventStore store({.directory = cluster.get_directory() / "events"});
+  const auto follow_log = [&](const PaymentBuild& build) {
+    const StateMachineType type = make_payment_type(build);
+    const std::unique_ptr<EventPublisher> publisher = create_result_publisher(type);
+    events::EventFollower follower({cluster.get_config_path()}, 1, *publisher, store);
+    wait_until("a current store", [&] {
+      follower.follow_log(kMillisecond);
+      return store.is_current();
+    });
+  };
+  EXPECT_THAT([&] { follow_log(kUnversionedChange); }, ThrowsMessage<Error>(HasSubstr("another result")));
+  EXPECT_EQ(store.get_status().appended_event_count, 1U);
+  follow_log(kVersion1);
+  EXPECT_EQ(store.get_status().appended_event_count, 2U);
 }
 
 TEST(EmbeddedUpgradeTest, ChangeWithoutANewVersionDoesNotRewriteHistory) {

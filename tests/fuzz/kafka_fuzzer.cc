@@ -16,7 +16,7 @@ class VerbatimPublisher final : public EventPublisher {
   StateMachineType type_;
 };
 
-const events::TestEventStore& get_store() {
+events::TestEventStore& get_store() {
   static const auto test = [] {
     auto result = std::make_unique<events::TestEventStore>();
     result->append_entries(20);
@@ -81,8 +81,11 @@ void run_requests(std::string_view bytes) {
   const ScopedDirectory directory(create_unique_directory("/dev/shm", "flatlog-offsets-"));
   const VerbatimPublisher publisher;
   const service::Transport transport;
-  Broker broker({directory.get_path(), "events", make_address("localhost", 1)}, transport, *get_store().store,
-                publisher);
+  Broker broker({.directory = directory.get_path(),
+                 .topic = "events",
+                 .address = make_address("localhost", 1),
+                 .follows_log = false},
+                transport, *get_store().store, publisher);
   ClientState client{"host", [] { return true; }};
   const std::string member_id = join_group(broker, client);
   const auto send_request = [&](std::string_view message) {

@@ -266,6 +266,7 @@ TEST(BlockBuilderTest, LimitsOfOneEntryAreErrors) {
   EXPECT_THROW(builder.publish_event({}, Bytes(bytes).first(1)), Error);
   builder.start_entry({3});
   EXPECT_THROW(builder.publish_event(Bytes(bytes).first(kMaxEventKeyBytes + 1), {}), Error);
+  EXPECT_NO_THROW(builder.publish_event({}, bytes));  // A refused event counts toward no limit.
 }
 
 }  // namespace
