@@ -55,21 +55,14 @@ void check_replicas_are_lost(RemoteLog& log, const LogEndSet& logs, const Backup
   }
 }
 
-BackupResult write_backup(RemoteLog& log, const fs::path& directory, const LogEndSet& logs,
-                          const BackupOptions& options, Index min_snapshot_index) {
-  const std::vector<LogEnd>& log_ends = logs.log_ends;
-  ArchiveWriter writer(directory, make_archive_origin(log.get_config().cluster_id, log.get_config().state_machine),
-                       ArchiveOptions().file_size_bytes);
-  writer.start_backup();
-  EntryStreamOptions stream_options{.first_index = min_snapshot_index, .role = ReaderRole::kCommittedRangeReader};
-  // While the backup may start at index 1, no full or silent node is awaited.
-  if (min_snapshot_index == 1) stream_options.retention_timeout_ns = 0;
-  EntryStream stream = log.open_stream(stream_options);
+// Copies a snapshot, and the entries up to the commit index of `logs`. Returns
+// BackupResult::unconfirmed_snapshot_index.
+Index copy_committed_log(RemoteLog& log, const LogEndSet& logs, const BackupOptions& options, EntryStream& stream,
+                         ArchiveWriter& writer) {
   const auto append_snapshot = [&](Term /*term*/, const SnapshotInfo& info, SnapshotInput& content) {
     writer.append_snapshot(info, content);
   };
-  BackupResult result;
-  for (const LogEnd& log_end : log_ends) result.node_ids.push_back(log_end.node_id);
+  Index unconfirmed_snapshot_index = 0;
   const auto copy_committed_entries = [&] {
     if (copy_entries(stream, writer, logs.get_commit_index(), log.get_entry_timeout_ns())) return;
     throw_error("no node sends entry {}, although it is committed; check `flatlog status`", stream.get_next_index());
@@ -80,9 +73,9 @@ BackupResult write_backup(RemoteLog& log, const fs::path& directory, const LogEn
     if (logs.has_majority(log.get_config())) return false;
     if (append_source_entries(options.source_directories, log.get_config(), writer)) return true;
     if (!has_tried_entries) return true;
-    if (skip_to_published_snapshot(log, log_ends, writer)) return true;
-    if (!skip_to_unconfirmed_snapshot(log, log_ends, options, writer)) return false;
-    result.unconfirmed_snapshot_index = writer.get_last_id().index;
+    if (skip_to_published_snapshot(log, logs.log_ends, writer)) return true;
+    if (!skip_to_unconfirmed_snapshot(log, logs.log_ends, options, writer)) return false;
+    unconfirmed_snapshot_index = writer.get_last_id().index;
     return true;
   };
   for (bool needs_snapshot = true;; needs_snapshot = false) {
@@ -90,7 +83,7 @@ BackupResult write_backup(RemoteLog& log, const fs::path& directory, const LogEn
       if (!needs_snapshot || !stream.download_snapshot(append_snapshot)) stream.seek_after_entry(writer.get_last_id());
       has_tried_entries = true;
       copy_committed_entries();
-      break;
+      return unconfirmed_snapshot_index;
     } catch (const ClusterUnavailable& error) {
       if (try_bridge_hole()) continue;
       if (logs.has_majority(log.get_config())) throw;
@@ -100,6 +93,20 @@ BackupResult write_backup(RemoteLog& log, const fs::path& directory, const LogEn
           writer.get_last_id().index + 1, error.what());
     }
   }
+}
+
+BackupResult write_backup(RemoteLog& log, const fs::path& directory, const LogEndSet& logs,
+                          const BackupOptions& options, Index min_snapshot_index) {
+  const std::vector<LogEnd>& log_ends = logs.log_ends;
+  ArchiveWriter writer(directory, make_archive_origin(log.get_config().cluster_id, log.get_config().state_machine),
+                       ArchiveOptions().file_size_bytes);
+  writer.start_backup();
+  EntryStreamOptions stream_options{.first_index = min_snapshot_index, .role = ReaderRole::kCommittedRangeReader};
+  // While the backup may start at index 1, no full or silent node is awaited.
+  if (min_snapshot_index == 1) stream_options.retention_timeout_ns = 0;
+  EntryStream stream = log.open_stream(stream_options);
+  BackupResult result{.unconfirmed_snapshot_index = copy_committed_log(log, logs, options, stream, writer)};
+  for (const LogEnd& log_end : log_ends) result.node_ids.push_back(log_end.node_id);
   while (!select_uncommitted_entries(log_ends, writer.get_last_id()).empty() &&
          copy_entries(stream, writer, stream.get_next_index(), kCommitTimeoutNs)) {
   }
