@@ -48,13 +48,13 @@ void reserve_segment_descriptors(const Config& config, std::size_t replica_count
 }
 
 void format_replica(const Config& config, ReplicaId id, const std::optional<InitialSnapshot>& snapshot) {
-  reserve_segment_descriptors(config, 1);
   const NodeConfig& node = config.get_node(id);
   const LinuxDiskOptions options{.backend = config.disk_backend,
                                  .allow_volatile_storage = config.allow_volatile_storage};
   const std::unique_ptr<Disk> log_disk = open_linux_disk(node.data_directory, options);
   const std::unique_ptr<Disk> snapshot_disk =
       node.snapshot_directory == node.data_directory ? nullptr : open_linux_disk(node.snapshot_directory, options);
+  reserve_segment_descriptors(config, 1);
   std::random_device device;
   StorageOptions storage_options =
       get_storage_options(config, id, std::uniform_int_distribution<std::uint64_t>()(device));
