@@ -11,6 +11,8 @@ from kafka.protocol.group import JoinGroupRequest, SyncGroupRequest
 from kafka.protocol.offset import OffsetRequest
 from local_cluster import TIMEOUT_S
 
+POLL_PEER_API_KEY = 26_220
+
 
 class KafkaConnection:
     def __init__(self, instance, context=None):
@@ -19,14 +21,23 @@ class KafkaConnection:
         if context:
             self.socket = context.wrap_socket(self.socket, server_hostname=host)
 
-    def send_request(self, request):
-        message = struct.pack(">hhih", request.API_KEY, request.API_VERSION, 0, -1) + request.encode()
+    def send_message(self, api_key, api_version, body):
+        """Returns the response after its correlation id."""
+        message = struct.pack(">hhih", api_key, api_version, 0, -1) + body
         self.socket.sendall(struct.pack(">i", len(message)) + message)
         with self.socket.makefile("rb") as reader:
             size_field = reader.read(4)
             if not size_field:
                 raise ConnectionError("the connection was closed")
-            return request.RESPONSE_TYPE.decode(reader.read(struct.unpack(">i", size_field)[0])[4:])
+            return reader.read(struct.unpack(">i", size_field)[0])[4:]
+
+    def send_request(self, request):
+        return request.RESPONSE_TYPE.decode(self.send_message(request.API_KEY, request.API_VERSION, request.encode()))
+
+    def poll_peer(self, node_id):
+        """Returns the instance's node id, and whether it takes the sender for its peer `node_id`."""
+        response = self.send_message(POLL_PEER_API_KEY, 0, struct.pack(">iqb", node_id, 0, 1))
+        return struct.unpack_from(">i?", response, 2 + struct.unpack_from(">h", response)[0])
 
     def check_access(self):
         self.send_request(ApiVersionRequest[0]())

@@ -34,6 +34,13 @@ def wait_until_current(instance):
     return instance
 
 
+def connect_with_certificate(instance, name):
+    directory = instance.cluster.config_path.parent / "tls"
+    context = ssl.create_default_context(cafile=directory / "ca.pem")
+    context.load_cert_chain(directory / f"{name}.pem", directory / f"{name}.key")
+    return KafkaConnection(instance, context)
+
+
 @pytest.fixture
 def instances(start_cluster, create_instance):
     """The primary and its peer."""
@@ -202,14 +209,11 @@ def test_gap_in_one_partition_makes_kafka_python_discard_no_records_of_another(s
 def test_certificate_cannot_move_or_delete_the_offsets_of_others(start_cluster, create_instance):
     cluster = start_cluster(tls="true")
     cluster.run("admin", "issue-certificate", "--name=events", "--role=subscriber", "--host=127.0.0.1")
-    directory = cluster.config_path.parent / "tls"
     instance = create_instance(cluster).start().wait_for_index(1)
 
     def connect_as(name):
         cluster.run("admin", "issue-certificate", "--name", name, "--role=subscriber")
-        context = ssl.create_default_context(cafile=directory / "ca.pem")
-        context.load_cert_chain(directory / f"{name}.pem", directory / f"{name}.key")
-        return KafkaConnection(instance, context)
+        return connect_with_certificate(instance, name)
 
     first, second = map(connect_as, ("first", "second"))
     assert first.commit_offset("assigned", 7) == second.commit_offset("assigned", 7, partition=1) == 0
@@ -242,3 +246,13 @@ def test_new_directory_takes_no_offsets_from_before_a_rollback(start_cluster, cr
     _, offset = wait_until(lambda: (result := KafkaConnection(new).fetch_offset("group"))[0] == 0 and result)
     assert offset == (90_000 if has_same_history else -1)
     wait_until(lambda: old.get_metrics()["events_is_primary"] != has_same_history)
+
+
+def test_poll_counts_only_with_a_certificate_for_the_peers_host(start_cluster, create_instance):
+    cluster = start_cluster(tls="true")
+    cluster.run("admin", "issue-certificate", "--name=events", "--role=subscriber", "--host=127.0.0.1")
+    instance, peer = create_instance(cluster), create_instance(cluster)
+    start_with_peer(instance, peer), start_with_peer(peer, instance)
+    peer_id = connect_with_certificate(peer, "subscriber").poll_peer(0)[0]
+    assert connect_with_certificate(instance, "events").poll_peer(peer_id)[1]
+    assert not connect_with_certificate(instance, "subscriber").poll_peer(peer_id)[1]
