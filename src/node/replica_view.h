@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <limits>
 #include <optional>
 
 #include "config/config.h"
@@ -99,6 +100,18 @@ struct ConfirmationState {
   std::atomic<std::uint64_t> agreed_checksum = 0;
 };
 
+// Between the snapshot downloads and the StateAuditor.
+struct StateCheckState {
+  // Each step of a download stores its snapshot's index, and the sequencer clears it.
+  std::atomic<Index> requested_index = 0;
+  // The sequencer stores these. A download of a snapshot above the index waits before its last frame, or fails if the
+  // state is disputed.
+  std::atomic<Index> servable_index = 0;
+  std::atomic<bool> is_disputed = false;
+  // An observer cannot request a comparison, so it refers subscribers to the replicas for snapshots above this index.
+  std::atomic<Index> deferred_index = std::numeric_limits<Index>::max();
+};
+
 // Any thread may set one of these, and none is ever cleared.
 struct NodeLatches {
   // This replica's removal is known to be committed.
@@ -107,7 +120,7 @@ struct NodeLatches {
   std::atomic<bool> is_repair_allowed = false;
   // The argument of Storage::begin_repair. It is set before is_repair_allowed.
   std::atomic<bool> is_new_member = false;
-  // The serving or the background instance has other results than the cluster.
+  // The serving or the background instance has other results or another state than the cluster.
   std::atomic<bool> has_diverged = false;
 };
 
@@ -117,6 +130,7 @@ struct TaskState {
   FileCheckState files;
   ObserverPollState observer_poll;
   ConfirmationState confirmation;
+  StateCheckState state_check;
   NodeLatches latches;
   SealState seal;
   RevocationPublisher revocations;

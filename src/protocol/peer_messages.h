@@ -182,6 +182,13 @@ struct CommitNotice {
   EntryId committed_id;
 };
 
+struct StateReport {
+  ResultProbe probe;        // The last checkpoint whose state checksum the member has, and that checksum.
+  Index request_index = 0;  // If not 0, a snapshot download waits for a comparison at a later index.
+
+  bool operator==(const StateReport&) const = default;
+};
+
 struct MemberReport {
   std::uint64_t max_state_machine_version = 0;
   ResultProbe probe;
@@ -194,6 +201,7 @@ struct MemberReport {
   // Both are absent below kPlacementFeatureLevel.
   Placement placement;
   std::uint64_t responding_voter_mask = 0;  // Bit n: voter n answers its commit notices.
+  StateReport state;                        // Absent below kStateRecordFeatureLevel.
 };
 
 // The leader's answer to a SettingsReport, if any member has a site or a priority.

@@ -83,6 +83,11 @@ class Raft {
   [[nodiscard]] ResultState get_result_state() const { return context_.result_state; }
   // A follower sends a new probe in its next cycle.
   void report_result_probe(const ResultProbe& probe);
+  void report_state(const StateReport& report) {
+    auto* follower = std::get_if<Follower>(&role_);
+    if (std::exchange(context_.state_report, report) != report && follower != nullptr)
+      follower->request_prompt_report();
+  }
   void report_applied_results(const ResultProbe& results) { context_.applied_results = results; }
   [[nodiscard]] std::uint64_t get_agreed_result_checksum() const { return context_.agreed_result_checksum; }
   // A transfer of leadership waits while a reply awaits the results of other voters.

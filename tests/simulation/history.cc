@@ -182,7 +182,7 @@ void History::record_status(const ReplicaStatus& status) {
   commit_index_ = std::max(commit_index_, status.commit_index);
   record_checksum("log", status.applied_index, status.log_checksum);
   record_checksum("result", status.applied_index, status.result_checksum);
-  record_checksum("state", status.state_checksum_index, status.state_checksum);
+  if (status.id != corrupt_node_id_) record_checksum("state", status.state_checksum_index, status.state_checksum);
 }
 
 void History::record_details(ReplicaId id, const StatusDetails& details) {
@@ -194,8 +194,9 @@ void History::record_details(ReplicaId id, const StatusDetails& details) {
     }
     hosts_without_log_time_.erase(host);
   }
-  require_property(details.result_state == ResultState::kConsistent || !is_within_fault_bound_,
-                   "checksums differ: replica {} is {}", id, get_name(details.result_state));
+  require_property(
+      details.result_state == ResultState::kConsistent || !is_within_fault_bound_ || id == corrupt_node_id_,
+      "checksums differ: replica {} is {}", id, get_name(details.result_state));
 }
 
 void History::record_checksum(std::string_view kind, Index index, std::uint64_t checksum) {

@@ -102,6 +102,8 @@ class History {
   void allow_log_time_jumps() { are_log_time_jumps_allowed_ = true; }
   // A majority of wall clocks are ahead, which may add kMaxOutageStepNs at an election without a known log time.
   void allow_outage_steps() { are_outage_steps_allowed_ = true; }
+  // Node `id` may have other state checksums than the others, and diverge.
+  void allow_corrupt_state(ReplicaId id) { corrupt_node_id_ = id; }
   void record_log_time_loss(ReplicaId host_id);
   // From now on, no timeout that a command starts may expire earlier than the returned bound permits.
   LogTimeBound& limit_early_expiry(Nanoseconds outage_step_ns) {
@@ -157,6 +159,7 @@ class History {
   bool is_within_fault_bound_ = true;
   bool are_log_time_jumps_allowed_ = false;
   bool are_outage_steps_allowed_ = false;
+  ReplicaId corrupt_node_id_ = 0;
   std::map<ReplicaId, std::size_t> hosts_without_log_time_;  // With the leader count at the loss.
   Nanoseconds max_step_total_ns_ = 0;
   std::optional<LogTimeBound> log_time_bound_;

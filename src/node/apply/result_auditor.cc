@@ -27,11 +27,16 @@ bool has_vote(const Peer& peer) { return peer.header.result_state != ResultState
 void ResultAuditor::handle_divergence() {
   const std::optional<Divergence>& divergence = state_.get_result_checker().get_divergence();
   if (!divergence || raft_.get_result_state() == ResultState::kDiverged) return;
-  log_message(LogLevel::kError,
-              "replica {} has diverged: a command between index {} and {} has another result than the cluster recorded "
-              "(result_checksum={:016x}, expected {:016x}); {}",
-              replica_.id, divergence->last_matching_index, divergence->expected.index, divergence->own_checksum,
-              divergence->expected.checksum, kConsequence);
+  declare_divergence(
+      "a command between index {} and {} has another result than the cluster recorded (result_checksum={:016x}, "
+      "expected {:016x})",
+      divergence->last_matching_index, divergence->expected.index, divergence->own_checksum,
+      divergence->expected.checksum);
+}
+
+void ResultAuditor::enter_diverged_state(std::string_view cause) {
+  if (raft_.get_result_state() == ResultState::kDiverged) return;
+  log_message(LogLevel::kError, "replica {} has diverged: {}; {}", replica_.id, cause, kConsequence);
   change_state(ResultState::kDiverged);
 }
 
@@ -77,10 +82,7 @@ ReplicaId ResultAuditor::find_awaited_voter() const {
 void ResultAuditor::run_timers(bool has_log_space) {
   check_applied_entries();
   if (replica_.tasks.latches.has_diverged && raft_.get_result_state() < ResultState::kOutvoted) {
-    log_message(LogLevel::kError,
-                "replica {} has diverged: its background instance has other results than the cluster recorded; {}",
-                replica_.id, kConsequence);
-    change_state(ResultState::kDiverged);
+    declare_divergence("its background instance has other results than the cluster recorded");
   }
   if (!raft_.is_leader()) follower_time_ns_ = raft_.get_running_time_ns();
   replies_.set_awaited_voter_id(find_awaited_voter());

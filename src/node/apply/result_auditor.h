@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fmt/format.h>
+
 #include "node/apply/reply_router.h"
 #include "node/replica_view.h"
 #include "protocol/status_details.h"
@@ -35,12 +37,20 @@ class ResultAuditor {
   }
   // Call about once per heartbeat interval.
   void run_timers(bool has_log_space);
+  // The arguments describe the cause for the log message.
+  template <typename... Args>
+  void declare_divergence(fmt::format_string<Args...> format, Args&&... args) {
+    fmt::memory_buffer cause;
+    fmt::format_to(fmt::appender(cause), format, std::forward<Args>(args)...);
+    enter_diverged_state({cause.data(), cause.size()});
+  }
   void fill_details(StatusDetails& details) const;
   // The applied records confirm the results up to this index.
   [[nodiscard]] Index get_confirmed_index() const { return confirmed_index_; }
 
  private:
   void handle_divergence();
+  void enter_diverged_state(std::string_view cause);
   // Returns a voter for which HeldReplies would hold every result, or else 0. It has diverged, or is silent while
   // others have.
   [[nodiscard]] ReplicaId find_awaited_voter() const;

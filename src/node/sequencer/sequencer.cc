@@ -91,6 +91,8 @@ Sequencer::Sequencer(const SequencerParts& parts, std::uint64_t random_seed, Are
       replies_(parts.clients, raft_, parts.state, config_, arena),
       admission_(parts.replica, parts.published.faults, parts.clients, raft_, log_, parts.state, replies_, arena),
       auditor_(parts.replica, raft_, log_, parts.state, replies_),
+      // An embedded state machine may save equal states as different bytes, as after a change of its executable.
+      state_auditor_(parts.replica, raft_, parts.is_embedded ? nullptr : parts.snapshot_source, auditor_),
       anchor_store_(parts.replica, parts.marker) {}
 
 void Sequencer::recover() {
@@ -464,6 +466,7 @@ void Sequencer::finish_group(std::span<const CommandResult> results, Nanoseconds
     const Entry entry = parts_.ring.get_entry(++applied_index_);
     registered_id = parts_.state.is_offloaded() ? parts_.state.record_entry(entry) : parts_.state.apply_entry(entry);
     if (snapshot_source != nullptr) snapshot_source->record_entry(entry);
+    state_auditor_.record_entry(entry.header);
   } else if (snapshot_source != nullptr) {
     snapshot_source->record_commands(parts_.ring, results.size());
   }
@@ -502,6 +505,7 @@ void Sequencer::run_timers(Nanoseconds now_ns) {
   admission_.run_timers();
   if (raft_.is_leader() && !raft_.has_quorum_log_space()) replies_.abort_overdue_commands(now_ns);
   if (!is_installing_) auditor_.run_timers(!disk_.is_log_full);
+  state_auditor_.run_timers(applied_index_, !disk_.is_log_full);
   publish_status(now_ns);
   freshness_.publish_fetching_members(status_);
   stalls_.run_timer(now_ns);

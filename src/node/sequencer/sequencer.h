@@ -8,6 +8,7 @@
 #include "node/apply/reply_router.h"
 #include "node/apply/result_auditor.h"
 #include "node/apply/result_counter.h"
+#include "node/apply/state_auditor.h"
 #include "node/high_rate_detector.h"
 #include "node/peer/peer_router.h"
 #include "node/replica.h"
@@ -117,6 +118,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   ReplyRouter replies_;
   Admission admission_;
   ResultAuditor auditor_;
+  StateAuditor state_auditor_;
   ClockAnchorStore anchor_store_;
   HighRateDetector rate_detector_{config_.high_rate_entries_per_s};
   FreshnessPublisher freshness_{config_, raft_, log_, parts_.published};

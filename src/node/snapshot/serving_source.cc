@@ -124,7 +124,7 @@ void ServingSource::record_content(const SnapshotInfo& info) {
 
 // A save has the snapshot store's writer, which the install has held since before its grant.
 void ServingSource::wait_for_readers() {
-  while (images_.is_being_read(ViewPurpose::kChecksum)) replica_.clock.sleep_for(kCollectionIntervalNs);
+  while (is_computing_checksum()) replica_.clock.sleep_for(kCollectionIntervalNs);
 }
 
 }  // namespace flatlog

@@ -192,25 +192,47 @@ bool FrameSender::read_log(const StreamRound& round, Consumer& consumer) {
   return result.status == ReadStatus::kOk;
 }
 
-void FrameSender::send_from_snapshot(const StreamRound& round, Consumer& consumer) {
-  ConsumerCursor& cursor = consumer.get_cursor();
-  // Equal results do not prove an equal state, so even a snapshot from before the first differing result is suspect.
-  if (replica_.tasks.latches.has_diverged) return consumer.finish_with_error(round, DisconnectReason::kUnreadable);
+bool FrameSender::send_from_snapshot(const StreamRound& round, Consumer& consumer) {
   try {
-    if (!cursor.snapshot_reader) {
+    // Equal results do not prove an equal state, so even a snapshot from before the first differing result is suspect.
+    if (replica_.tasks.latches.has_diverged) {
+      consumer.finish_with_error(round, DisconnectReason::kUnreadable);
+    } else if (consumer.get_cursor().snapshot_reader) {
+      return send_snapshot_data(round, consumer);
+    } else {
       open_snapshot(round, consumer);
-      return;
     }
-    MutableBytes payload = get_payload_buffer(consumer);
-    payload = payload.first(std::min<std::uint64_t>(payload.size(), cursor.remaining_snapshot_bytes));
-    cursor.snapshot_reader->read_bytes(payload);
-    cursor.remaining_snapshot_bytes -= payload.size();
-    send_buffer(round, consumer, StreamFrameType::kSnapshotData, payload.size());
-    if (cursor.remaining_snapshot_bytes == 0) consumer.finish_stream();
   } catch (const SnapshotUnreadable& error) {
     log_message(LogLevel::kWarning, "replica {} cannot serve its snapshot: {}", replica_.id, error.what());
     consumer.finish_with_error(round, DisconnectReason::kUnreadable);
   }
+  return true;
+}
+
+// Only the last frame waits for the comparison of the states, so that this overlaps with the transfer.
+bool FrameSender::send_snapshot_data(const StreamRound& round, Consumer& consumer) {
+  ConsumerCursor& cursor = consumer.get_cursor();
+  MutableBytes payload = get_payload_buffer(consumer);
+  payload = payload.first(std::min<std::uint64_t>(payload.size(), cursor.remaining_snapshot_bytes));
+  const bool is_last_frame = payload.size() == cursor.remaining_snapshot_bytes;
+  StateCheckState& check = replica_.tasks.state_check;
+  const Index index = cursor.snapshot_reader->get_info().last_id.index;
+  if (consumer.get_request().salvages_snapshot == 0) {
+    if (index > check.requested_index) check.requested_index = index;
+    if (index > check.servable_index && check.is_disputed) {
+      consumer.finish_with_error(round, DisconnectReason::kUnreadable);
+      return true;
+    }
+    if (index > check.servable_index && is_last_frame) {
+      consumer.send_heartbeat_if_due(round);
+      return false;
+    }
+  }
+  cursor.snapshot_reader->read_bytes(payload);
+  cursor.remaining_snapshot_bytes -= payload.size();
+  send_buffer(round, consumer, StreamFrameType::kSnapshotData, payload.size());
+  if (is_last_frame) consumer.finish_stream();
+  return true;
 }
 
 void FrameSender::open_snapshot(const StreamRound& round, Consumer& consumer) {
@@ -229,6 +251,12 @@ void FrameSender::open_snapshot(const StreamRound& round, Consumer& consumer) {
   if (info.last_id.index < consumer.get_request().first_index ||
       info.last_id.index > std::min(consumer.get_request().last_index, is_salvage ? kMaxIndex : round.commit_index)) {
     consumer.finish_with_error(round, DisconnectReason::kNoSnapshot);
+    return;
+  }
+  // The subscriber asks again if no follower has a snapshot for it.
+  if (info.last_id.index > replica_.tasks.state_check.deferred_index && consumer.get_request().avoids_leader != 0 &&
+      !consumer.is_node()) {
+    consumer.finish_with_error(round, DisconnectReason::kNodeIsLeader);
     return;
   }
   const MutableBytes payload = get_payload_buffer(consumer);

@@ -25,7 +25,8 @@ class FrameSender {
   // These block in disk reads.
   void send_from_log(const StreamRound& round, Consumer& consumer);
   void send_uncommitted_entries(const StreamRound& round, Consumer& consumer);
-  void send_from_snapshot(const StreamRound& round, Consumer& consumer);
+  // Returns false if the download waits for the StateAuditor.
+  bool send_from_snapshot(const StreamRound& round, Consumer& consumer);
   void send_salvaged_entries(const StreamRound& round, Consumer& consumer);
 
  private:
@@ -55,6 +56,7 @@ class FrameSender {
   static void evict_idle_reader(CacheSlots& slots, Nanoseconds min_read_time_ns);
   void open_log_reader(const StreamRound& round, Consumer& consumer);
   bool read_log(const StreamRound& round, Consumer& consumer);
+  bool send_snapshot_data(const StreamRound& round, Consumer& consumer);
   void open_snapshot(const StreamRound& round, Consumer& consumer);
 
   ReplicaView replica_;

@@ -357,8 +357,7 @@ class HistoryTask final : public ConsumerTask {
   Outcome serve_consumer(const StreamRound& round, Consumer& consumer) override {
     if (!consumer.poll_connection(round)) return consumer.is_finished() ? Outcome::kNeedsOtherTask : Outcome::kWaiting;
     if (consumer.is_snapshot_download()) {
-      get_sender().send_from_snapshot(round, consumer);
-      return Outcome::kHasBacklog;
+      return get_sender().send_from_snapshot(round, consumer) ? Outcome::kHasBacklog : Outcome::kWaiting;
     }
     if (consumer.is_salvage()) {
       get_sender().send_salvaged_entries(round, consumer);

@@ -1,0 +1,38 @@
+# A diverged state stayed unnoticed, and entered backups
+
+Found by an independent model tester of memory errors. A flipped bit in an account's credit limit changed no result, so no check saw it.
+The node answered queries from it and saved it in its snapshots. On 0.4.0, 3 of 9 backups after such a flip in one of three
+replicas restored the limit 1,049,576 instead of 1,000, on every replica, where no later check can find it.
+
+**Cause.** Only results were compared by themselves. State checksums needed `flatlog admin checksum`.
+
+**Options.**
+
+- A checksum that each command updates. It adds work to every command, and misses a flip in a row that no command touches.
+- Confirming each snapshot before its publication. Replicas save at different indexes, so every save of one would cost a pass over the state
+  on all, and the log would be freed later. It would also cover a node's own restart, and a last survivor. Rejected on paper.
+- Periodic comparisons alone. A backup between two of them still takes the flip, and so does a rebuild, which can make it the majority's state.
+
+**Fix.** `StateAuditor`: periodic comparisons that take at most 0.1% of the time, and one on demand when a snapshot is downloaded. The serving node
+holds the last frame, so the comparison overlaps with the transfer, and backups, archivers and fetchers of 0.4.0 are protected without a change.
+A snapshot is confirmed by any later checkpoint, because it and the log lead to the node's state there.
+
+Observers are a subscriber's first choice, but send the leader nothing, so they cannot ask for a comparison. They answer `node_is_leader` for an
+unconfirmed snapshot, which makes every existing client try the followers first.
+
+**Cost.** Two entries per comparison, 24 bytes per settings report, and one test per entry that is not a command. While a checksum is computed, commands
+record before-images, as during a save. Recent snapshots are downloaded from followers instead of observers. Measured on a heavily loaded host, with three
+replicas on tmpfs:
+
+COST_TABLE
+
+**Not fixed.**
+
+- Queries are answered from the wrong state until the next comparison, and again after a restart from a snapshot that has it.
+- An embedded state machine may save equal states as different bytes, as after a change of its executable, and a false alarm would stop
+  healthy replicas. It is not compared (`KnownIssueEmbeddedStateIsCompared`).
+- An observer that is pinned, or that no follower can replace, serves an unconfirmed snapshot (`KnownIssuePinnedObserverServesNoUnconfirmedSnapshot`).
+  Waiting for the next periodic comparison could take an hour, and refusing would end backups at a site that reaches only observers.
+- A last survivor has nothing to compare with.
+
+**Tests.** tests/simulation/scenarios/state_check_test.cc.

@@ -1,0 +1,174 @@
+// A flipped bit that no result shows.
+#include "simulation/scenarios/scenario.h"
+#include "stream/entry_stream.h"
+#include "support/known_issue.h"
+
+namespace flatlog {
+namespace {
+
+constexpr Nanoseconds kCheckIntervalNs = 60 * kSecond;
+
+class StateCheckScenario : public Scenario {
+ protected:
+  // Node `corrupt_id` gets a flipped bit after the first command, and replica 1 leads.
+  void start_with_flipped_bit(ReplicaId corrupt_id, ClusterOptions options = {.replica_count = 3}) {
+    options.config.state_machine_options["snapshot_padding_bytes"] = 40'000;
+    start_cluster(options);
+    corrupt_type = get_cluster().get_state_machine_type();
+    corrupt_type.create = [this, create = corrupt_type.create](const StateMachineOptions& values, std::pmr::memory_resource& memory) {
+      std::unique_ptr<StateMachine> machine = create(values, memory);
+      first_rows_.push_back(dynamic_cast<TableStateMachine&>(*machine).get_tables().get_tables().front()->rows);
+      return machine;
+    };
+    crash_nodes({corrupt_id});
+    get_node(corrupt_id).set_state_machine_type(corrupt_type);
+    start_nodes({corrupt_id});
+    converge_cluster();
+    if (get_cluster().find_leader() != 1) {
+      send_member_request(wait_for_leader(), RequestType::kTransferLeadership, 1);
+      wait_until("replica 1 leads", [&] { return get_cluster().find_leader() == 1; });
+    }
+    get_history().allow_corrupt_state(corrupt_id);
+    // Of the serving instance, and of the oracle's.
+    for (std::byte* row : first_rows_) *row ^= std::byte{0x80};
+  }
+
+  void save_snapshots() {
+    const CheckpointRequest request{.saves_snapshot = 1};
+    const Index index = send_request(wait_for_leader(), RequestType::kCheckpoint, view_bytes(request)).header.index;
+    wait_until("the running nodes have a snapshot", [&] {
+      return std::ranges::all_of(get_cluster().get_nodes(), [&](const SimulatedNode& node) {
+        return !node.is_running() || node.get_status().snapshot_index >= index;
+      });
+    });
+  }
+
+  // Returns the checksum of its content. With a `pinned_id` of 0, the order of the nodes is a backup's.
+  std::optional<std::uint64_t> try_download_snapshot(ReplicaId pinned_id) {
+    const Config& config = get_cluster().get_config();
+    EntryStream stream(config, get_cluster().get_admin_network(), get_cluster().get_admin_clock(),
+                       {.sources = get_subscriber_sources(config, pinned_id, /*random_seed=*/1),
+                        .first_index = 1,
+                        .unavailable_timeout_ns = kSecond,
+                        .role = ReaderRole::kSubscriber});
+    const auto read_content = [](Term /*term*/, const SnapshotInfo& info, SnapshotInput& input) {
+      std::vector<std::byte> content(info.size_bytes);
+      input.read_bytes(content);
+    };
+    try {
+      const std::optional<SnapshotInfo> info = stream.download_snapshot(read_content);
+      return info ? std::optional(info->checksum) : std::nullopt;
+    } catch (const ClusterUnavailable&) {
+      return std::nullopt;
+    }
+  }
+
+  ReplicaIds list_diverged_nodes() {
+    ReplicaIds ids;
+    for (const SimulatedNode& node : get_cluster().get_nodes()) {
+      if (node.get_details().result_state == ResultState::kDiverged) ids.push_back(node.get_id());
+    }
+    return ids;
+  }
+
+ private:
+  static inline StateMachineType corrupt_type;  // It must outlive the nodes.
+  std::vector<std::byte*> first_rows_;
+};
+
+class MinorityScenario : public StateCheckScenario, public testing::WithParamInterface<ReplicaId> {};
+
+TEST_P(MinorityScenario, IdleClusterFindsTheNodeByItself) {
+  start_with_flipped_bit(GetParam(), {.replica_count = 3, .observer_count = 1});
+  advance_time(kCheckIntervalNs + kSecond);
+  EXPECT_EQ(list_diverged_nodes(), ReplicaIds{GetParam()});
+  EXPECT_NE(wait_for_leader(), GetParam());
+  commit_commands(1);
+}
+
+// The leader, a follower and an observer.
+INSTANTIATE_TEST_SUITE_P(StateCheck, MinorityScenario, testing::Values(1, 2, 4));
+
+TEST_F(StateCheckScenario, EqualStatesCostTwoEntriesPerInterval) {
+  start_cluster({.replica_count = 3});
+  converge_cluster();
+  advance_time(kCheckIntervalNs + kSecond);
+  const Index first_index = get_status(1).state_checksum_index;
+  ASSERT_NE(first_index, 0);
+  EXPECT_EQ(get_status(1).commit_index, first_index + 1);
+  advance_time(kCheckIntervalNs / 2);
+  EXPECT_EQ(get_status(1).state_checksum_index, first_index);
+  advance_time(kCheckIntervalNs / 2);
+  EXPECT_GT(get_status(1).state_checksum_index, first_index);
+  EXPECT_EQ(list_diverged_nodes(), ReplicaIds{});
+}
+
+TEST_F(StateCheckScenario, SnapshotOfTheMinorityCannotBeDownloaded) {
+  start_with_flipped_bit(2);
+  save_snapshots();
+  EXPECT_FALSE(try_download_snapshot(2));
+  EXPECT_EQ(list_diverged_nodes(), ReplicaIds{2});
+  EXPECT_TRUE(try_download_snapshot(3));
+}
+
+TEST_F(StateCheckScenario, TwoVotersThatDifferServeNoSnapshotUntilAThirdDecides) {
+  start_with_flipped_bit(2);
+  crash_nodes({3});
+  save_snapshots();
+  EXPECT_FALSE(try_download_snapshot(2));
+  EXPECT_FALSE(try_download_snapshot(1));
+  EXPECT_EQ(list_diverged_nodes(), ReplicaIds{});
+  start_nodes({3});
+  advance_time(kCheckIntervalNs + kSecond);
+  EXPECT_EQ(list_diverged_nodes(), ReplicaIds{2});
+  EXPECT_TRUE(try_download_snapshot(1));
+}
+
+TEST_F(StateCheckScenario, LastSurvivorServesItsSnapshot) {
+  start_cluster({.replica_count = 3});
+  save_snapshots();
+  crash_nodes({1, 3});
+  EXPECT_TRUE(try_download_snapshot(2));
+}
+
+// The History fails if a node loads the snapshot with the flipped bit.
+class RebuildScenario : public MinorityScenario {};
+
+TEST_P(RebuildScenario, RebuiltReplicaGetsTheStateOfTheMajority) {
+  start_with_flipped_bit(GetParam(), {.replica_count = 5});
+  while (get_status(GetParam()).first_retained_index <= 1) {
+    commit_commands(1, 1000);
+    advance_time(10 * kMillisecond);
+  }
+  commit_commands(200, 1000);
+  get_node(5).replace_disk({});
+  start_nodes({5});
+  const Index index = get_status(1).commit_index;
+  wait_until("replica 5 is rebuilt", [&] { return get_status(5).applied_index >= index; });
+  EXPECT_EQ(list_diverged_nodes(), ReplicaIds{GetParam()});
+}
+
+INSTANTIATE_TEST_SUITE_P(StateCheck, RebuildScenario, testing::Values(1, 2, 3, 4));
+
+TEST_F(StateCheckScenario, SubscriberPrefersAReplicaToAnObserversUnconfirmedSnapshot) {
+  start_with_flipped_bit(4, {.replica_count = 3, .observer_count = 1});
+  save_snapshots();
+  const std::optional<std::uint64_t> checksum = try_download_snapshot(0);
+  ASSERT_TRUE(checksum);
+  EXPECT_EQ(checksum, try_download_snapshot(2));
+}
+
+TEST_F(StateCheckScenario, KnownIssuePinnedObserverServesNoUnconfirmedSnapshot) {
+  start_with_flipped_bit(4, {.replica_count = 3, .observer_count = 1});
+  save_snapshots();
+  check_known_issue(!try_download_snapshot(4), "an observer cannot request a comparison of the states");
+}
+
+TEST_F(StateCheckScenario, KnownIssueEmbeddedStateIsCompared) {
+  start_with_flipped_bit(2, {.replica_count = 3, .node = {.is_embedded = true}});
+  advance_time(kCheckIntervalNs + kSecond);
+  check_known_issue(list_diverged_nodes() == ReplicaIds{2}, "only `admin checksum` compares embedded states");
+}
+
+}  // namespace
+}  // namespace flatlog
