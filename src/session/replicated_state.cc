@@ -284,7 +284,11 @@ Bytes ReplicatedState::execute_query(Bytes query, MutableBytes buffer) const {
 
 // The entry selects the kind of id, so all versions that accept it compute the same one.
 SessionId ReplicatedState::apply_registration(const Entry& entry) {
-  const auto registration = load_struct<SessionRegistration>(entry.payload);
+  auto registration = load_struct<SessionRegistration>(entry.payload);
+  if ((registration.window_size & kSessionSkipFlag) != 0) {
+    registration.window_size &= ~kSessionSkipFlag;
+    extension_.session_counter.skip_numbers(registration.uses_counter, entry.header.timestamp_ns);
+  }
   const Index index = entry.header.index;
   const std::uint64_t number =
       registration.uses_counter != 0 ? extension_.session_counter.take_number(index, entry.header.timestamp_ns) : index;

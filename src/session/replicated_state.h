@@ -150,7 +150,7 @@ class ReplicatedState {
     CHECK(!is_offloaded_);
     return *state_machine_;
   }
-  [[nodiscard]] bool has_session_counter() const { return extension_.session_counter.has_started(); }
+  [[nodiscard]] const SessionCounter& get_session_counter() const { return extension_.session_counter; }
   [[nodiscard]] SessionTable& get_sessions() { return sessions_; }
   [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
 

@@ -56,7 +56,7 @@ def test_ledger_operations_agree_with_the_command_line(start_cluster):
     assert decode_request(command.payload) == Request(Operation.HOLD, 1, hold_id, 300, 10**6, b"order")
     assert hold == (HoldState.OPEN, 1, 300, command.timestamp_ns + 10**12)
     line = json.loads(cluster.run("tail", "--from", held.log_index, "--to", held.log_index))
-    assert (line["session_id"], line["sequence"]) == (command.session_id, command.sequence)
+    assert (int(line["session_id"]), line["sequence"]) == (command.session_id, command.sequence)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "pause"])

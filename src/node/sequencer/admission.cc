@@ -440,13 +440,13 @@ void Admission::admit_registration(const Requester& requester, std::uint64_t ide
   refresh_registrations();
   const SessionRegistration registration{
       identity, static_cast<std::uint32_t>(SessionTable::round_window_size(request.window_size)),
-      check_session_counter() ? 1U : 0U};
+      /*uses_counter=*/1};
   while (registrations_.session_count >= settings.max_sessions ||
          registrations_.window_slot_count + registration.window_size > settings.max_window_slots) {
     if (!evict_session()) return replies_.send_reply(requester, Status::kBusy, Reason::kSessionsFull);
   }
   if (!reserve_space(requester, sizeof(registration))) return;
-  registrations_.last_index = raft_.append_entry(EntryType::kRegisterSession, view_bytes(registration));
+  registrations_.last_index = append_registration(registration);
   ++registrations_.session_count;
   registrations_.window_slot_count += registration.window_size;
   defer_appended(requester, registrations_.last_index);

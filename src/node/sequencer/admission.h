@@ -100,8 +100,9 @@ class Admission {
   // Appends the no-op that the first deferred query needs, or refuses that query if no entry fits.
   void append_awaited_entry();
   std::size_t drain_overdue_timers();
-  // Returns whether a new session's id must come from the SessionCounter. May request a poll of the observers.
-  bool check_session_counter();
+  // Returns whether the next registration makes the SessionCounter skip numbers. May request a poll of the observers.
+  bool check_session_skip();
+  Index append_registration(SessionRegistration registration);
   [[nodiscard]] bool has_applied_term_start() const;
   [[nodiscard]] bool is_uncommitted_tail_too_long(std::size_t added_entry_count) const;
   [[nodiscard]] bool is_unconfirmed_tail_too_long(std::size_t added_bytes) const;
@@ -123,6 +124,7 @@ class Admission {
   SessionEvictor evictor_;
   OverloadController overload_;
   SharedRequestInterval& request_interval_;
+  Term skip_term_ = 0;  // In which this replica last made the SessionCounter skip numbers.
   Term overload_term_ = 0;               // In which overload_ measures, or 0 while this replica does not serve.
   std::array<Bytes, kGroupSize> group_;  // A local array would be zeroed for every group.
   Nanoseconds now_ns_ = 0;

@@ -13,18 +13,30 @@ void Admission::run_timers() {
   if (is_log_full(0)) return;
   update_settings();
   if (!is_serving()) return;
-  check_session_counter();                      // So that a registration finds a recent poll.
+  check_session_skip();                      // So that a registration finds a recent poll.
   if (check_space(0) != Reason::kNone) return;  // The followers' reserve is for elections too.
   update_wall_clock_lag();
   expire_sessions();
   advance_log_time();
 }
 
-bool Admission::check_session_counter() {
-  constexpr std::uint8_t kMinFeatureLevel = 2;
-  if (state_.has_session_counter()) return true;
-  return log_.get_last_index() >= kSessionCounterStartIndex && raft_.has_cluster_feature_level(kMinFeatureLevel) &&
-         ObserverMonitor::request_limits(replica_, now_ns_).value_or(NodeLimits()).feature_level >= kMinFeatureLevel;
+bool Admission::check_session_skip() {
+  const SessionCounter& counter = state_.get_session_counter();
+  if (skip_term_ == raft_.get_vote_state().term || !counter.is_ahead_of(state_.get_timestamp_ns())) return false;
+  if (counter.has_skipped()) return true;
+  return raft_.has_cluster_feature_level(kSessionSkipFeatureLevel) &&
+         ObserverMonitor::request_limits(replica_, now_ns_).value_or(NodeLimits()).feature_level >=
+             kSessionSkipFeatureLevel;
+}
+
+Index Admission::append_registration(SessionRegistration registration) {
+  if (check_session_skip()) {
+    skip_term_ = raft_.get_vote_state().term;
+    registration.window_size |= kSessionSkipFlag;
+    // The checksum covers the timestamps of this term's entries, so it differs between histories.
+    registration.uses_counter = static_cast<std::uint32_t>(1 + (log_.get_last_id().checksum % kMaxSessionSkipCount));
+  }
+  return raft_.append_entry(EntryType::kRegisterSession, view_bytes(registration));
 }
 
 void Admission::update_settings() {

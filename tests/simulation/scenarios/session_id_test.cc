@@ -1,5 +1,7 @@
-// The ids of sessions in a cluster whose indexes exceed 44 bits.
+// No two sessions have the same id, also across a restore or a rollback of all disks.
 #include "session/session_id.h"
+
+#include <set>
 
 #include "simulation/raw_client.h"
 #include "simulation/scenarios/scenario.h"
@@ -10,10 +12,33 @@ namespace {
 
 using SessionIdScenario = Scenario;
 
-TEST_F(SessionIdScenario, LowIndexesKeepTheIdsOfEarlierVersions) {
-  start_cluster({.replica_count = 3});
-  EXPECT_EQ(RawClient(get_cluster(), 1).register_session() & kSessionCounterBit, 0);
+// The parameter selects a restored cluster, whose counter is ahead of log time.
+class SessionRollbackScenario : public Scenario, public testing::WithParamInterface<bool> {};
+
+TEST_P(SessionRollbackScenario, NoSessionIdOfALostHistoryIsGrantedAgain) {
+  start_cluster({.replica_count = 3, .node = {.is_restored = GetParam()}});
+  converge_cluster();
+  const ReplicaIds ids{1, 2, 3};
+  power_off_nodes(ids);
+  std::vector<DiskImage> images;
+  for (const ReplicaId id : ids) images.push_back(get_node(id).get_disk().copy_image());
+  get_history().exceed_fault_bound();
+  std::set<SessionId> session_ids;
+  for (int history_number = 0; history_number < 8; ++history_number) {
+    get_history().clear_leaders();
+    for (const ReplicaId id : ids) get_node(id).replace_disk(images[id - 1]);
+    start_nodes(ids);
+    RawClient client(get_cluster(), wait_for_leader());
+    for (int count = 0; count < 2; ++count) {
+      const SessionId session_id = client.register_session();
+      ASSERT_NE(session_id, 0);
+      EXPECT_TRUE(session_ids.insert(session_id).second) << "history_number=" << history_number;
+    }
+    power_off_nodes(ids);
+  }
 }
+
+INSTANTIATE_TEST_SUITE_P(SessionId, SessionRollbackScenario, testing::Bool());
 
 TEST_F(SessionIdScenario, HighIndexesUseTheCounterAlsoWhileAMemberIsDown) {
   ClusterOptions options{.replica_count = 3};

@@ -208,7 +208,7 @@ TEST(ReplicatedStateTest, SessionRegistersAtIndexWhoseLowBitsAreZero) {
 }
 
 SessionId register_and_close_session(Instance& instance) {
-  const SessionRegistration registration{1, 64, instance.state.has_session_counter() ? 1U : 0U};
+  const SessionRegistration registration{1, 64, instance.state.get_session_counter().has_started() ? 1U : 0U};
   const SessionId id = instance.apply_entry({.type = EntryType::kRegisterSession}, view_bytes(registration));
   instance.load_snapshot(instance.save_snapshot());
   instance.apply_entry({.session_id = id, .type = EntryType::kCloseSession}, {});

@@ -1,4 +1,4 @@
-"""Expected failures: each test asserts the correct behavior for an open bug."""
+"""A client that keeps running while all disks roll back."""
 
 import os
 import shutil
@@ -6,7 +6,6 @@ import signal
 import subprocess
 import sys
 
-import pytest
 from local_cluster import TIMEOUT_S
 
 from flatlog import Client, Subscription
@@ -30,7 +29,6 @@ def read_session_id(cluster, index):
         return next(iter(subscription)).session_id
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the session id of a running client is granted again")
 def test_client_gets_no_result_of_another_after_a_rollback_of_all_disks(start_cluster, tmp_path):
     cluster = start_cluster()
     directory = cluster.config_path.parent
@@ -43,17 +41,13 @@ def test_client_gets_no_result_of_another_after_a_rollback_of_all_disks(start_cl
         try:
             old_session_id = read_session_id(cluster, int(old.stdout.readline()))
             os.waitid(os.P_PID, old.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-            old_term = cluster.wait_for_leader().term
             cluster.kill_nodes()
             shutil.rmtree(directory)
             shutil.copytree(tmp_path / "copy", directory)
             cluster.reboot_nodes()
             with Client(cluster.config_path, timeout_s=TIMEOUT_S) as new_client:
                 indexes = [new_client.execute_command(b"b").log_index for _ in range(2)]
-                if read_session_id(cluster, indexes[0]) != old_session_id:
-                    pytest.skip("the two elections appended different numbers of entries, so the session ids differ")
-                if cluster.wait_for_leader().term < old_term:
-                    pytest.skip("the first history had more elections, so the client detects the rollback by its term")
+                assert read_session_id(cluster, indexes[0]) != old_session_id
                 old.send_signal(signal.SIGCONT)
                 assert int(old.communicate(timeout=2 * TIMEOUT_S)[0]) not in indexes
         finally:
