@@ -13,7 +13,7 @@ replicas restored the limit 1,049,576 instead of 1,000, on every replica, where 
   on all, and the log would be freed later. It would also cover a node's own restart, and a last survivor. Rejected on paper.
 - Periodic comparisons alone. A backup between two of them still takes the flip, and so does a rebuild, which can make it the majority's state.
 
-**Fix.** `StateAuditor`: periodic comparisons that take at most 0.1% of the time, and one on demand when a snapshot is downloaded. The serving node
+**Fix.** `StateAuditor`: periodic comparisons that take about 0.1% of the time, and one on demand when a snapshot is downloaded. The serving node
 holds the last frame, so the comparison overlaps with the transfer, and backups, archivers and fetchers of 0.4.0 are protected without a change.
 A snapshot is confirmed by any later checkpoint, because it and the log lead to the node's state there.
 
@@ -24,7 +24,13 @@ unconfirmed snapshot, which makes every existing client try the followers first.
 record before-images, as during a save. Recent snapshots are downloaded from followers instead of observers. Measured on a heavily loaded host, with three
 replicas on tmpfs:
 
-COST_TABLE
+| State | Backup with 0.4.0 | Backup now | Checksum per node | Resulting interval |
+|---|---|---|---|---|
+| Two accounts | 0.04 to 0.10 s | 0.07 to 0.13 s | Below 0.01 s | 60 s |
+| 10 million accounts and 10 million holds (182 MiB) | 0.25 to 0.28 s | 0.61 to 0.63 s | 0.46 to 0.48 CPU-seconds | About 8 minutes |
+
+The 4 to 5 s of journal/large-state.md for 100 million holds give the longest interval, one hour, and 0.13% of the time. The latency of commands during
+a comparison was not measured.
 
 **Not fixed.**
 

@@ -124,7 +124,7 @@ class Admission {
   SessionEvictor evictor_;
   OverloadController overload_;
   SharedRequestInterval& request_interval_;
-  Term skip_term_ = 0;  // In which this replica last made the SessionCounter skip numbers.
+  Term skip_term_ = 0;                   // In which this replica last made the SessionCounter skip numbers.
   Term overload_term_ = 0;               // In which overload_ measures, or 0 while this replica does not serve.
   std::array<Bytes, kGroupSize> group_;  // A local array would be zeroed for every group.
   Nanoseconds now_ns_ = 0;

@@ -13,7 +13,7 @@ void Admission::run_timers() {
   if (is_log_full(0)) return;
   update_settings();
   if (!is_serving()) return;
-  check_session_skip();                      // So that a registration finds a recent poll.
+  check_session_skip();                         // So that a registration finds a recent poll.
   if (check_space(0) != Reason::kNone) return;  // The followers' reserve is for elections too.
   update_wall_clock_lag();
   expire_sessions();

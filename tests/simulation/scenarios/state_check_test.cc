@@ -15,7 +15,8 @@ class StateCheckScenario : public Scenario {
     options.config.state_machine_options["snapshot_padding_bytes"] = 40'000;
     start_cluster(options);
     corrupt_type = get_cluster().get_state_machine_type();
-    corrupt_type.create = [this, create = corrupt_type.create](const StateMachineOptions& values, std::pmr::memory_resource& memory) {
+    corrupt_type.create = [this, create = corrupt_type.create](const StateMachineOptions& values,
+                                                               std::pmr::memory_resource& memory) {
       std::unique_ptr<StateMachine> machine = create(values, memory);
       first_rows_.push_back(dynamic_cast<TableStateMachine&>(*machine).get_tables().get_tables().front()->rows);
       return machine;
