@@ -29,6 +29,12 @@ add_library(flatlog_examples OBJECT ${example_sources})
 flatlog_set_compile_options(flatlog_examples)
 target_link_libraries(flatlog_examples PRIVATE flatlog::server)
 
+# Only for the linters' compile database. Each script in open_bugs compiles the programs that it needs.
+file(GLOB open_bug_sources CONFIGURE_DEPENDS open_bugs/*/*.cc)
+add_library(flatlog_open_bug_programs OBJECT EXCLUDE_FROM_ALL ${open_bug_sources})
+flatlog_set_compile_options(flatlog_open_bug_programs)
+target_link_libraries(flatlog_open_bug_programs PRIVATE flatlog::server)
+
 foreach(directory simulation cluster fuzz benchmark)
   if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})
