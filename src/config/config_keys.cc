@@ -244,7 +244,7 @@ std::vector<Key<Config>> make_cluster_keys() {
     {"snapshot_mib_per_s", make_integer_codec(FIELD(snapshot_bytes_per_s), 1, 1 << 20, kMebibyte),
      "The rate of snapshot writes. It is raised as needed to finish before the log fills."},
     {"max_replay_entries", make_integer_codec(FIELD(max_replay_entries), 0, std::int64_t{1} << 40),
-     "A snapshot starts after this many entries, which bounds a restart's replay. 0 waits until the log needs one.", true},
+     "A snapshot starts after this many entries, once a quarter of the log is new. 0 waits until the log needs one.", true},
     {"scrub_mib_per_s", make_integer_codec(FIELD(scrub_bytes_per_s), 0, 1 << 20, kMebibyte),
      "The rate at which a node rereads its snapshot and log to find corruption. 0 disables that.", true},
     {"catch_up_mib_per_s", make_integer_codec(FIELD(catch_up_bytes_per_s), 1, 1 << 20, kMebibyte),

@@ -7,6 +7,7 @@ namespace flatlog {
 namespace {
 
 constexpr Nanoseconds kMinRetryIntervalNs = kSecond;
+constexpr std::uint64_t kMinReachDivisor = 4;  // This fraction of the log follows the oldest snapshot.
 constexpr Nanoseconds kPauseTimeoutNs = 100 * kMillisecond;
 
 struct SaveAborted {};
@@ -114,13 +115,15 @@ bool Snapshotter::is_snapshot_due() const {
   if (statistics.covered_index < replica_.storage.get_snapshot_store().get_newest_info().last_id.index) return false;
   if (retry_time_ns_ != 0) return replica_.clock.get_monotonic_ns() >= retry_time_ns_;
   if (is_caught_up && statistics.corrupt_read_count != repaired_read_count_) return true;
+  const std::uint64_t capacity_bytes = statistics.capacity_bytes;
+  // A save overwrites the previous snapshot, so audits and event servers can then start only from the newest one.
+  if (statistics.free_bytes + (capacity_bytes / kMinReachDivisor) >= capacity_bytes) return false;
   // This bounds the replay of a restart, but never makes a node write more bytes of snapshots than of entries.
   const std::uint64_t max_replay_count = replica_.config.max_replay_entries;
   if (max_replay_count != 0 && progress.applied_index > snapshot_index_ + max_replay_count &&
       progress.applied_bytes > covered_bytes_ + replica_.storage.get_snapshot_store().get_newest_info().size_bytes) {
     return true;
   }
-  const std::uint64_t capacity_bytes = statistics.capacity_bytes;
   const std::uint64_t early_bytes = schedule_.get_early_threshold_bytes(capacity_bytes);
   // A replica without peers can replace a corrupt snapshot only by the older one and the log after that.
   const bool is_only_member = replica_.published.leader_notice.load().membership.member_count == 1 && !is_observer_;

@@ -169,14 +169,19 @@ TEST_F(SingleInstanceScenario, SnapshotIsPublishedOnlyAfterAMajorityHasConfirmed
   EXPECT_GE(get_node(1).get_details().confirmed_result_index, index - 1);
 }
 
-TEST_F(SingleInstanceScenario, SnapshotBoundsTheReplayUnlessItIsLargerThanTheEntries) {
+TEST_F(SingleInstanceScenario, SnapshotBoundsTheReplayAfterAQuarterOfTheLogUnlessItIsLargerThanTheEntries) {
   for (const std::uint64_t padding_bytes : {0, 200'000}) {
     ClusterOptions options = get_slow_save_options();
     options.config.state_machine_options = {{"snapshot_padding_bytes", padding_bytes}};
     options.config.max_replay_entries = 100;
+    options.config.segment_count = 20;
     start_cluster(options);
     wait_for_snapshot(2, commit_checkpoint(1));
     commit_commands(110);
+    advance_time(5 * kSecond);
+    EXPECT_EQ(get_status(2).snapshot_count, 1);
+    const std::uint64_t capacity_bytes = options.config.segment_count * options.config.segment_size_bytes;
+    while (get_status(2).log_free_bytes >= capacity_bytes * 3 / 4) commit_commands(5, 400);
     advance_time(5 * kSecond);
     EXPECT_EQ(get_status(2).snapshot_count, padding_bytes == 0 ? 2 : 1);
   }
