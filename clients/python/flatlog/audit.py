@@ -18,6 +18,7 @@ from typing import Any, NamedTuple, Self
 
 from . import card
 from .errors import BeyondLogError, ChecksumError, ConfigError, FlatlogError, NotRetainedError
+from .fork_detector import ForkDetector
 from .ledger import Code, Operation, Request, Result
 from .protocol import MAX_INDEX, check_range
 
@@ -153,6 +154,7 @@ class _JsonLineProcess:
 
     def __init__(self, executable: Path, arguments: Sequence[str]) -> None:
         self.is_finished = False
+        self.fork_detector = ForkDetector()
         # The received lines that the caller has not consumed.
         self.lines: list[dict[str, Any]] = []
         # A partial line, and then the result of a read that has not been parsed.
@@ -181,6 +183,8 @@ class _JsonLineProcess:
 
     def read_lines(self, timeout_s: float, index: int) -> None:
         """Appends to `lines` those that one read completes. Raises the command's failure, which concerns `index`."""
+        if self.fork_detector.has_forked():  # A read would remove the lines from the parent's pipe.
+            raise FlatlogError("the output of flatlog belongs to the parent process; repeat the call after fork()")
         if len(self._chunks) == 1:
             is_readable = self._poller.poll(None if timeout_s == math.inf else max(timeout_s, 0) * 1000)
             reads = map(os.read, [self._output], [_READ_SIZE_BYTES])
@@ -248,12 +252,12 @@ class AuditSubscription:
                          *_format_paths("--archive", archives)]
         if previous_checksum:
             check_range("previous_checksum", previous_checksum, 0, 2**64 - 1)
-            arguments.append(f"--previous-checksum={previous_checksum:016x}")
-        self._process = _JsonLineProcess(executable,
-                                         [*arguments, "--results", f"--from={first_index}", f"--to={last_index}"])
+        self._executable, self._arguments = executable, [*arguments, "--results", f"--to={last_index}"]
+        self._last_index = last_index
         self._ends_by_itself = config_path is None or last_index < MAX_INDEX
         self._position = (first_index, previous_checksum or 0)  # After `_events`.
         self._events: deque[AuditEvent] = deque()
+        self._process = self._start_process()
 
     @property
     def is_finished(self) -> bool:
@@ -300,7 +304,17 @@ class AuditSubscription:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
+    def _start_process(self) -> _JsonLineProcess:
+        first_index, checksum = self._position
+        checksum_options = [f"--previous-checksum={checksum:016x}"] if checksum else []
+        return _JsonLineProcess(self._executable, [*self._arguments, f"--from={first_index}", *checksum_options])
+
     def _fill_queue(self, deadline_s: float) -> None:
+        if not self._process.is_finished and self._process.fork_detector.has_forked():
+            if self._position[0] > self._last_index:
+                self._process.close()
+            else:
+                self._process = self._start_process()
         while not self._events and not self._process.is_finished:
             self._queue_whole_entries()  # Those of an interrupted call.
             if not self._events:

@@ -115,3 +115,30 @@ def test_dropped_subscription_ends_its_process(tmp_path):
     del subscription
     with pytest.raises(ProcessLookupError):
         os.kill(int(path.stem), 0)
+
+
+def test_parent_and_forked_child_each_read_every_event(start_cluster):
+    cluster = start_cluster()
+
+    def read_until_deposit(subscription, index):
+        indexes = []
+        while index not in indexes:
+            events = subscription.read_events(TIMEOUT_S)
+            assert events
+            indexes += [event.log_index for event in events]
+        return indexes
+
+    with (Client(cluster.config_path, timeout_s=TIMEOUT_S) as client,
+          AuditSubscription(cluster.config_path, executable=EXECUTABLE) as subscription):
+        read_until_deposit(subscription, Ledger(client).deposit(1, 1).log_index)
+        indexes = [Ledger(client).deposit(1, 1).log_index for _ in range(5)]
+        if (child_id := os.fork()) == 0:
+            exit_status = 1
+            try:
+                with subscription:
+                    exit_status = int(read_until_deposit(subscription, indexes[-1]) != indexes)
+            finally:
+                os._exit(exit_status)
+        assert os.waitpid(child_id, 0)[1] == 0
+        indexes.append(Ledger(client).deposit(1, 1).log_index)
+        assert read_until_deposit(subscription, indexes[-1]) == indexes
