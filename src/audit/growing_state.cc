@@ -10,37 +10,42 @@ namespace {
 
 // Too small for any cluster's sessions, so that the first settings always size the tables.
 constexpr ClusterSettings kInitialCapacities{.max_sessions = 1, .max_window_slots = 64};
-// A snapshot's settings are within this many bytes of its start.
-constexpr std::size_t kMaxRecordedBytes = 64 * kKibibyte;
 
-// Lets the start of a snapshot be read a second time.
+// Lets the start of a snapshot, up to the settings that `state` loads from it, be read a second time.
 class RewindableInput final : public SnapshotInput {
  public:
-  explicit RewindableInput(SnapshotInput& input) : input_(input) {}
+  RewindableInput(SnapshotInput& input, const ReplicatedState& state) : input_(input), recording_state_(&state) {}
 
   void read_bytes(MutableBytes bytes) override {
-    const std::size_t replayed_bytes = is_rewound_ ? std::min<std::size_t>(bytes.size(), start_.get_unread_bytes()) : 0;
+    const bool is_rewound = recording_state_ == nullptr;
+    const bool is_recorded = !is_rewound && recording_state_->get_settings().state_machine_id == 0;
+    const std::size_t replayed_bytes = is_rewound ? std::min<std::size_t>(bytes.size(), start_.get_unread_bytes()) : 0;
     start_.read_bytes(bytes.first(replayed_bytes));
     if (replayed_bytes < bytes.size()) input_.read_bytes(bytes.subspan(replayed_bytes));
-    read_bytes_ += bytes.size();
-    if (!is_rewound_ && read_bytes_ <= kMaxRecordedBytes) start_.write_bytes(bytes);
+    if (is_recorded) start_.write_bytes(bytes);
   }
 
-  void rewind_input() {
-    CHECK(read_bytes_ <= kMaxRecordedBytes);
-    is_rewound_ = true;
-  }
+  // Precondition: nothing after the settings was read.
+  void rewind_input() { recording_state_ = nullptr; }
 
  private:
   SnapshotInput& input_;
   SnapshotBuffer start_;
-  std::size_t read_bytes_ = 0;
-  bool is_rewound_ = false;
+  const ReplicatedState* recording_state_;
 };
 
+// Returns the keys of `options` that `type` has, and whose values the log's settings do not supply.
+StateMachineOptions select_unnamed_options(const StateMachineType& type, StateMachineOptions options) {
+  std::erase_if(options, [&](const auto& option) {
+    return !type.default_options.contains(option.first) || std::ranges::count(type.capacity_names, option.first) > 0 ||
+           std::ranges::count(type.parameter_names, option.first) > 0;
+  });
+  return options;
+}
+
 // A capacity of 0 keeps the type's default.
-StateMachineOptions make_options(const StateMachineType& type, const StateMachineSettings& settings) {
-  StateMachineOptions options;
+StateMachineOptions make_options(const StateMachineType& type, StateMachineOptions options,
+                                 const StateMachineSettings& settings) {
   for (std::size_t index = 0; index < type.capacity_names.size(); ++index) {
     const std::string& name = type.capacity_names[index];
     if (!name.empty() && settings.capacities[index] != 0) options[name] = settings.capacities[index];
@@ -57,29 +62,33 @@ bool has_capacity_for(const ReplicatedState& state, const ClusterSettings& setti
 
 }  // namespace
 
-GrowingState::Instance::Instance(const StateMachineType& type, const ClusterSettings& capacities, PageSize page_size)
-    : state(type, make_options(type, capacities.state_machine), {capacities.max_sessions, capacities.max_window_slots},
-            arena) {
+GrowingState::Instance::Instance(const StateMachineType& type, const StateMachineOptions& options,
+                                 const ClusterSettings& capacities, PageSize page_size)
+    : state(type, make_options(type, options, capacities.state_machine),
+            {capacities.max_sessions, capacities.max_window_slots}, arena) {
   state.throw_on_divergence();
   arena.shrink_address_space();
   if (page_size == PageSize::kHuge) arena.request_huge_pages();
 }
 
-GrowingState::GrowingState(const StateMachineType& type, PageSize page_size)
-    : type_(type), page_size_(page_size), instance_(create_instance(kInitialCapacities)) {}
+GrowingState::GrowingState(const StateMachineType& type, PageSize page_size, const StateMachineOptions& options)
+    : type_(type),
+      options_(select_unnamed_options(type, options)),
+      page_size_(page_size),
+      instance_(create_instance(kInitialCapacities)) {}
 
 void GrowingState::load_snapshot(SnapshotInput& input) {
   instance_ = create_instance(kInitialCapacities);
   auto loaded = create_instance(kInitialCapacities);
-  RewindableInput rewindable(input);
+  RewindableInput rewindable(input, loaded->state);
   try {
     loaded->state.load_snapshot(rewindable);
   } catch (const Error&) {
     // A load that fails for a capacity has already read the snapshot's settings.
     const ClusterSettings settings = loaded->state.get_settings();
     if (has_capacity_for(loaded->state, settings)) throw;
-    loaded = create_instance(settings);
     rewindable.rewind_input();
+    loaded = create_instance(settings);
     loaded->state.load_snapshot(rewindable);
   }
   instance_ = std::move(loaded);

@@ -9,11 +9,12 @@ namespace flatlog {
 // Huge pages apply commands faster, but make a sparse table resident at once.
 enum class PageSize : std::uint8_t { kNormal, kHuge };
 
-// A copy of the replicas' state that takes its capacities from the log, and so needs no configuration.
+// A copy of the replicas' state that takes its capacities from the log.
 class GrowingState {
  public:
-  // `type` outlives it.
-  explicit GrowingState(const StateMachineType& type, PageSize page_size = PageSize::kNormal);
+  // `type` outlives it. `options` supplies those that are neither a named capacity nor a parameter of `type`.
+  explicit GrowingState(const StateMachineType& type, PageSize page_size = PageSize::kNormal,
+                        const StateMachineOptions& options = {});
 
   // Replaces the state. After an exception from `input`, the state is empty.
   void load_snapshot(SnapshotInput& input);
@@ -23,17 +24,19 @@ class GrowingState {
 
  private:
   struct Instance {
-    Instance(const StateMachineType& type, const ClusterSettings& capacities, PageSize page_size);
+    Instance(const StateMachineType& type, const StateMachineOptions& options, const ClusterSettings& capacities,
+             PageSize page_size);
 
     Arena arena;
     ReplicatedState state;
   };
 
   [[nodiscard]] std::unique_ptr<Instance> create_instance(const ClusterSettings& capacities) const {
-    return std::make_unique<Instance>(type_, capacities, page_size_);
+    return std::make_unique<Instance>(type_, options_, capacities, page_size_);
   }
 
   const StateMachineType& type_;
+  StateMachineOptions options_;
   PageSize page_size_;
   std::unique_ptr<Instance> instance_;
 };
