@@ -20,6 +20,7 @@ class AuditReader::Implementation {
  public:
   Implementation(AuditSource source, const ReadPosition& position, Index last_index, const StartPoint& start)
       : type_(ledger::make_observed_type([this](const ledger::Expiry& expiry) { expiries_.push_back(expiry); })),
+        is_before_start_(is_future_start(select_start_point(start, position))),
         replay_(std::move(source), type_),
         position_(replay_.find_start_position(start, position)),
         first_index_(position_.next_index),
@@ -45,12 +46,15 @@ class AuditReader::Implementation {
       remaining_ns = std::max<Nanoseconds>(timeout_ns, 0) - (read_monotonic_ns() - start_time_ns);
       has_backlog = has_applied && (remaining_ns > -kMaxReplayOverrunNs || replay_.get_applied_index() >= first_index_);
     } while (events_.empty() && !is_finished() && (remaining_ns > 0 || has_backlog));
-    if (has_reached_position()) position_ = {replay_.get_applied_index() + 1, get_applied_checksum()};
+    if (has_reached_position()) {
+      position_ = {replay_.get_applied_index() + 1, get_applied_checksum()};
+      is_before_start_ &= replay_.get_state().get_timestamp_ns() < min_timestamp_ns_;
+    }
     return events_;
   }
 
   [[nodiscard]] bool is_finished() const { return is_empty_ || (!has_conflict_ && replay_.is_finished()); }
-  [[nodiscard]] ReadPosition get_position() const { return position_; }
+  [[nodiscard]] ReadPosition get_position() const { return is_before_start_ ? ReadPosition() : position_; }
   [[nodiscard]] const OwningProcess& get_owner() const { return owner_; }
 
  private:
@@ -100,6 +104,7 @@ class AuditReader::Implementation {
   OwningProcess owner_;
   std::vector<ledger::Expiry> expiries_;  // Of the entry that is being applied.
   StateMachineType type_;
+  bool is_before_start_;  // See is_future_start.
   LogReplay replay_;
   ReadPosition position_;  // Advances only when read_events returns.
   Index first_index_;

@@ -11,6 +11,7 @@ namespace {
 
 constexpr int kBeyondLogExitCode = 4;
 constexpr int kLogConflictExitCode = 5;
+constexpr int kUnansweredNodesExitCode = 6;
 constexpr Nanoseconds kPositionIntervalNs = 20 * kMillisecond;
 
 }  // namespace
@@ -71,13 +72,15 @@ void report_index_errors(std::string_view index_option, bool is_json, const std:
     read_log();
   } catch (const IndexNotRetained& error) {
     const Index first_index = error.get_first_available_index();
-    const std::string message =
-        fmt::format("{}; use {} {}, or read older entries from an archive", error.what(), index_option, first_index);
+    const bool is_certain = error.get_unanswered_node_ids().empty();
+    const std::string message = is_certain ? fmt::format("{}; use {} {}, or read older entries from an archive",
+                                                         error.what(), index_option, first_index)
+                                           : error.what();
     exit_with_error({{"error", "index_not_retained"},
                      {"first_available_index", first_index},
                      {"unanswered_node_ids", error.get_unanswered_node_ids()},
                      {"message", message}},
-                    kNotRetainedExitCode, is_json);
+                    is_certain ? kNotRetainedExitCode : kUnansweredNodesExitCode, is_json);
   } catch (const IndexBeyondLog& error) {
     exit_with_error(
         {{"error", "index_beyond_log"}, {"commit_index", error.get_commit_index()}, {"message", error.what()}},

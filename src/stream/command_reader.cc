@@ -34,12 +34,15 @@ std::span<const CommittedCommand> CommandReader::read_commands(Nanoseconds timeo
     may_skip_entries_ = false;
     last_delivered_id_ = previous;
     is_state_incomplete_ = local_state_ != nullptr;
+    Nanoseconds last_timestamp_ns = 0;
     while (const std::optional<Entry> entry = take_entry(*entries)) {
+      last_timestamp_ns = entry->header.timestamp_ns;
       if (local_state_) local_state_->state.apply_entry(*entry);
       if (entry->header.type == EntryType::kCommand && entry->header.timestamp_ns >= min_timestamp_ns_) {
         commands_.push_back(make_committed_command(*entry));
       }
     }
+    has_reached_start_ |= last_timestamp_ns >= min_timestamp_ns_;
     is_state_incomplete_ = false;
     last_delivered_id_.reset();
   }
@@ -84,6 +87,7 @@ void CommandReader::seek_to_index(Index index) {
   stream_->seek_after_entry({.index = index - 1});
   last_delivered_id_.reset();
   may_skip_entries_ = false;
+  has_reached_start_ = true;
   min_timestamp_ns_ = StartPoint().get_min_timestamp_ns();
 }
 

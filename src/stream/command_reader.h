@@ -34,6 +34,8 @@ class CommandReader {
     return {previous.index + 1, previous.checksum};
   }
   [[nodiscard]] Index get_next_index() const { return get_position().next_index; }
+  // Whether it has read an entry from the start time on, or has been moved.
+  [[nodiscard]] bool has_reached_start() const { return has_reached_start_; }
   [[nodiscard]] Index get_commit_index() const { return stream_->get_status().commit_index; }
   [[nodiscard]] bool is_finished() const { return !last_delivered_id_ && stream_->get_status().is_finished; }
 
@@ -47,6 +49,7 @@ class CommandReader {
   std::unique_ptr<LogStream> stream_;
   Nanoseconds min_timestamp_ns_;
   bool may_skip_entries_;  // With kEarliest, until the first entry.
+  bool has_reached_start_ = false;
   std::unique_ptr<LocalState> local_state_;
   bool is_state_incomplete_ = false;          // An exception interrupted a change of local_state_.
   std::optional<EntryId> last_delivered_id_;  // Set if an exception interrupted the batch after it.

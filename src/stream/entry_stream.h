@@ -79,6 +79,8 @@ class EntryStream {
   [[nodiscard]] const EntryId& get_previous_id() const { return cursor_.get_previous_id(); }
   // The highest commit index that a source has reported.
   [[nodiscard]] Index get_commit_index() const { return cursor_.get_commit_index(); }
+  // The commit index of the last current node that lacked a requested entry, or 0. A stale source reports a lower one.
+  [[nodiscard]] Index get_gap_commit_index() const { return selector_.get_gap_commit_index(); }
   // The last monotonic time at which nothing that a leader had committed was known to be unread, or 0.
   [[nodiscard]] Nanoseconds get_up_to_date_time_ns() const { return up_to_date_time_ns_; }
   [[nodiscard]] const Clock& get_clock() const { return clock_; }

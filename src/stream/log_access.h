@@ -1,5 +1,7 @@
 #pragma once
 
+#include <chrono>
+
 #include "archive/archive_stream.h"
 #include "stream/background_stream.h"
 #include "stream/remote_log.h"
@@ -9,6 +11,12 @@ namespace flatlog {
 // A saved position replaces `start` entirely: a time that is computed anew in each run would skip commands after it.
 inline StartPoint select_start_point(const StartPoint& start, const ReadPosition& position) {
   return position == ReadPosition() ? start : StartPoint();
+}
+
+// Whether entries before the start time may follow the position that find_start_position returns. A reader then reports
+// ReadPosition() until it has reached that time, because any other saved position would replace `start`.
+inline bool is_future_start(const StartPoint& start) {
+  return std::chrono::nanoseconds(start.get_min_timestamp_ns()) > std::chrono::system_clock::now().time_since_epoch();
 }
 
 // A cluster, its archives, or both. It outlives its streams.

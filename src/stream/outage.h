@@ -46,7 +46,8 @@ using SourceStates = std::map<ReplicaId, SourceState>;
 // The part that concerns no single node.
 struct Outage {
   std::optional<Nanoseconds> start_time_ns;
-  std::size_t pass_count = 0;                  // Of the finished passes.
+  std::size_t pass_count = 0;  // Of the finished passes.
+  std::size_t observer_timeout_count = 0;
   std::optional<Membership> membership;        // Of a current node that lacks the next entry.
   std::size_t conflict_count = 0;              // Answers of current nodes that did not continue the last entry.
   std::optional<Index> first_available_index;  // The lowest of this pass.

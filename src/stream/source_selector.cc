@@ -1,10 +1,16 @@
 #include "stream/source_selector.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "stream/restored_index.h"
 
 namespace flatlog {
+namespace {
+
+constexpr std::size_t kMaxObserverTimeoutCount = 3;  // Then the replicas precede the other observers.
+
+}  // namespace
 
 SourceSelector::SourceSelector(const Config& config, Network& network, Clock& clock, const StreamPolicy& policy,
                                SourceList sources, ReplicaId local_id)
@@ -232,6 +238,15 @@ bool SourceSelector::update_pass(const StreamFailure& failure, const StreamSourc
   if (failure.get_reason() == DisconnectReason::kStale && behind_time_ns_ && !source.is_commit_index_source) {
     for (const StreamSource& replica : commit_index_sources_) {
       if (replica.id != source.id) pass_.add_commit_index_source(replica);
+    }
+  }
+  // Each silent observer costs a timeout, and a lost site can have hundreds. The probes return to one that answers.
+  if (failure.get_reason() == DisconnectReason::kTimeout && states_[source.id].is_observer &&
+      ++outage_.observer_timeout_count == kMaxObserverTimeoutCount) {
+    for (const StreamSource& replica : sources_ | std::views::reverse) {
+      if (states_[replica.id].is_observer) continue;
+      pass_.remove_source(replica.id);
+      pass_.add_source(replica);
     }
   }
   if (!outage_.start_time_ns) outage_.start_time_ns = clock_.get_monotonic_ns();

@@ -77,6 +77,7 @@ class SourceSelector {
   [[nodiscard]] Nanoseconds get_retry_time_ns() const { return retry_time_ns_; }
   // See EntryStream.
   [[nodiscard]] std::optional<Index> get_first_available_index() const { return previous_available_index_; }
+  [[nodiscard]] Index get_gap_commit_index() const { return gap_commit_index_; }
 
  private:
   void store_gap(Index missing_index) const;

@@ -8,15 +8,19 @@ namespace flatlog {
 
 struct Subscriber::Implementation {
   Implementation(const std::filesystem::path& config_path, const SubscriberOptions& options)
-      : access(config_path, options.archive_directories, options.certificate_name, options.node_id,
+      : start(select_start_point(options.start, {options.first_index, options.previous_checksum})),
+        has_future_start(is_future_start(start)),
+        access(config_path, options.archive_directories, options.certificate_name, options.node_id,
                options.unavailable_timeout_ns),
         reader(access.open_stream(
                    access.find_start_position(options.start, {options.first_index, options.previous_checksum}),
                    options.last_index, options.on_disconnect),
                config_path.empty() ? Config() : access.get_remote_log()->get_config(), options.state_machine_type,
-               select_start_point(options.start, {options.first_index, options.previous_checksum})) {}
+               start) {}
 
   OwningProcess owner;
+  StartPoint start;
+  bool has_future_start;
   LogAccess access;
   CommandReader reader;
 };
@@ -52,9 +56,12 @@ std::span<const CommittedCommand> Subscriber::read_commands(Nanoseconds timeout_
 
 bool Subscriber::is_finished() const { return implementation_->reader.is_finished(); }
 
-ReadPosition Subscriber::get_position() const { return implementation_->reader.get_position(); }
+ReadPosition Subscriber::get_position() const {
+  const CommandReader& reader = implementation_->reader;
+  return implementation_->has_future_start && !reader.has_reached_start() ? ReadPosition() : reader.get_position();
+}
 
-Index Subscriber::get_next_index() const { return implementation_->reader.get_next_index(); }
+Index Subscriber::get_next_index() const { return get_position().next_index; }
 
 Index Subscriber::get_commit_index() const { return implementation_->reader.get_commit_index(); }
 

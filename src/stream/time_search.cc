@@ -38,7 +38,8 @@ TimeBound search_live_log(EntryStream& stream, Nanoseconds timestamp_ns, TimeBou
       if (later_index < index) later_index = 0;
       continue;
     }
-    const Index end_index = later_index != 0 ? later_index : stream.get_commit_index() + 1;
+    const Index commit_index = std::max(stream.get_commit_index(), stream.get_gap_commit_index());
+    const Index end_index = later_index != 0 ? later_index : commit_index + 1;
     const Index first_index = bound.previous.index + 1;
     if (first_index >= end_index) return {bound.previous, bound.is_proven, later_index != 0};
     index = first_index + ((end_index - first_index) / 2);

@@ -122,6 +122,40 @@ TEST_F(ArchivedStreamTest, SavedPositionSkipsNoCommandBeforeTheStartTime) {
   EXPECT_EQ(event_count, 1);
 }
 
+TEST_F(ArchivedStreamTest, PositionBeforeAFutureStartTimeKeepsThatTime) {
+  cluster.deposit_amount(1, 1);
+  const StartPoint start{StartMode::kTime, kNoDeadline};
+  Subscriber subscriber(config_path, {.start = start});
+  AuditReader reader({config_path}, ReadPosition(), kMaxIndex, start);
+  EXPECT_TRUE(subscriber.read_commands(10 * kMillisecond).empty());
+  EXPECT_TRUE(reader.read_events(10 * kMillisecond).empty());
+  const Index index = cluster.deposit_amount(1, 1).at("index");
+  for (const ReadPosition& position : {subscriber.get_position(), reader.get_position()}) {
+    Subscriber resumed(config_path, {.first_index = position.next_index,
+                                     .last_index = index,
+                                     .previous_checksum = position.previous_checksum,
+                                     .start = start});
+    EXPECT_TRUE(read_contexts(std::move(resumed)).empty());
+  }
+}
+
+TEST_F(ArchivedStreamTest, PositionAdvancesOnceAFutureStartTimeIsReached) {
+  const Nanoseconds now_ns = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+  const StartPoint start{StartMode::kTime, now_ns + kSecond};
+  Subscriber subscriber(config_path, {.start = start});
+  AuditReader reader({config_path}, ReadPosition(), kMaxIndex, start);
+  Index command_index = 0;
+  wait_until("the start time", [&] {
+    cluster.deposit_amount(1, 1);
+    for (const CommittedCommand& command : subscriber.read_commands(kMillisecond))
+      command_index = command.context.index;
+    return command_index != 0;
+  });
+  wait_until("an event", [&] { return !reader.read_events(kSecond).empty(); });
+  EXPECT_GT(subscriber.get_next_index(), command_index);
+  EXPECT_NE(reader.get_position(), ReadPosition());
+}
+
 TEST_F(ArchivedStreamTest, EarliestAndLatestNeedNoIndex) {
   const std::string last_index = std::to_string(wrap_log());
   const auto count_lines = [&](Arguments arguments) {

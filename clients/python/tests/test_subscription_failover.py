@@ -364,3 +364,15 @@ def test_close_from_another_thread_ends_a_read():
         subscription = Subscription(make_config(node))
         threading.Timer(0.1, subscription.close).start()
         assert subscription.read_commands(TIMEOUT_S) == [] and subscription.is_finished
+
+
+def test_replica_serves_before_all_silent_observers_have_timed_out():
+    asked_ids = set()
+    with contextlib.ExitStack() as cleanup:
+        def start_observer(node_id):
+            return cleanup.enter_context(serve_node(lambda request: asked_ids.add(node_id) or b"", node_id))
+
+        config = make_config(cleanup.enter_context(serve_node(serve_entries)), election_timeout_s=0.1,
+                             observers=tuple(map(start_observer, range(2, 22))))
+        assert [command.log_index for command in Subscription(config, 1, 3)] == [2, 3]
+    assert len(asked_ids) < 20
