@@ -317,6 +317,13 @@ Index ArchiveReader::find_entry_above(Index index) const {
   return base_index == indexes.end() ? kMaxIndex : *base_index + 1;
 }
 
+void load_snapshot_file(const ArchiveFileName& name, const std::function<void(SnapshotInput&)>& load_content) {
+  verify_snapshot(ArchiveFile(name, ArchiveFile::Access::kRead));
+  ArchiveFile file(name, ArchiveFile::Access::kRead);
+  FileInput input(file);
+  load_content(input);
+}
+
 EntryId ArchiveReader::load_snapshot(Index max_index, const std::function<void(SnapshotInput&)>& load_content) const {
   return read_snapshot(max_index, [&](const ArchiveHeader& /*header*/, SnapshotInput& input) { load_content(input); });
 }

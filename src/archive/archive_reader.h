@@ -242,4 +242,7 @@ class ArchiveCursor {
   std::optional<EntryFileReader> reader_;  // Of file_.
 };
 
+// Verifies one snapshot file, and passes it to `load_content`. Throws Error before that call if it is corrupt.
+void load_snapshot_file(const ArchiveFileName& name, const std::function<void(SnapshotInput&)>& load_content);
+
 }  // namespace flatlog

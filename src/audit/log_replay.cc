@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "config/config_file.h"
 #include "session/snapshot_buffer.h"
 #include "stream/restored_index.h"
 
@@ -34,7 +35,9 @@ std::optional<Index> find_snapshot(EntryStream stream) {
 
 LogReplay::LogReplay(AuditSource source, const StateMachineType& type, PageSize page_size)
     : source_(std::move(source)),
-      state_(type, page_size),
+      state_(
+          type, page_size,
+          source_.config_path.empty() ? StateMachineOptions() : load_config(source_.config_path).state_machine_options),
       access_(source_.config_path, source_.archive_directories, source_.certificate_name, source_.node_id,
               source_.unavailable_timeout_ns) {
   check_state_machine(access_.get_state_machine_name(), type);
@@ -69,6 +72,13 @@ bool LogReplay::apply_entries(Nanoseconds timeout_ns, const std::function<void(c
     return std::max<Nanoseconds>(timeout_ns - (read_monotonic_ns() - start_time_ns), 0);
   };
   if (!wait_for_task(timeout_ns)) return false;
+  if (requires_current_start_) {
+    start_task([this] {
+      check_start_is_current();
+      requires_current_start_ = false;
+    });
+    if (!wait_for_task(get_remaining_ns())) return false;
+  }
   if (!is_started_ && start_index_ > 0) {
     start_task([this] {
       if (log_ && !is_start_committed_) check_start_index();
@@ -104,6 +114,27 @@ void LogReplay::check_start_index() {
   } catch (const IndexNotRetained&) {
     return;  // The archives may have the entry.
   }
+}
+
+void LogReplay::check_start_is_current() {
+  // In this role, a stream takes no entry from a stale node once another node has recycled it.
+  EntryStream stream = open_stream({.first_index = start_index_ + 1, .role = ReaderRole::kObserver});
+  Index first_index = stream.get_next_index();
+  while (!stream.has_healthy_source()) {
+    if (stop_source_.stop_requested()) throw_error("the reader was closed");
+    try {
+      stream.read_entries(kMillisecond);
+    } catch (const IndexNotRetained& error) {
+      first_index = error.get_first_available_index();
+      stream.seek_to_index(first_index);
+    } catch (const ClusterUnavailable&) {
+      if (!archive_) throw;
+      return;  // The archives serve the replay meanwhile.
+    }
+  }
+  const Index archived_index =
+      archive_ ? std::ranges::max(archive_->find_last_ids(kMaxIndex), {}, &EntryId::index).index : 0;
+  if (first_index > std::max(start_index_, archived_index) + 1) throw IndexNotRetained(start_index_ + 1, first_index);
 }
 
 void LogReplay::start_task(const std::function<void()>& function) {
@@ -188,6 +219,9 @@ bool LogReplay::select_newer_snapshot(Index first_available_index, Nanoseconds r
 
 // Reports the lowest index whose result the nodes or archives can supply: the one after their oldest usable snapshot.
 void LogReplay::handle_not_retained(const IndexNotRetained& cause) {
+  if (fallback_snapshot_ && fallback_snapshot_->base_index > get_applied_index()) {
+    return load_snapshot_file(*fallback_snapshot_, [&](SnapshotInput& content) { state_.load_snapshot(content); });
+  }
   const Index min_index = std::max<Index>(cause.get_first_available_index(), 2) - 1;
   Index snapshot_index =
       archive_ ? archive_->find_snapshot_above(std::max(start_index_, get_applied_index())) : kMaxIndex;

@@ -33,6 +33,11 @@ class LogReplay {
 
   // Until an entry above start_index is applied, a gap raises start_index to the oldest usable snapshot.
   void allow_later_start() { may_start_later_ = true; }
+  // Makes apply_entries throw IndexNotRetained before its first entry, unless the current nodes have the entry after
+  // start_index, or the archives end within their logs. A stale node may have older entries that no node continues.
+  void require_current_start() { requires_current_start_ = true; }
+  // A snapshot at or below start_index, for the case that no node or archive has a usable one.
+  void set_fallback_snapshot(std::optional<ArchiveFileName> name) { fallback_snapshot_ = std::move(name); }
 
   // Applies the entries that arrive within `timeout_ns`, and calls `on_applied` after each. Their payloads are
   // valid until the next call. Before the first entry, it loads a snapshot at or below start_index. Returns whether
@@ -63,6 +68,8 @@ class LogReplay {
   EntryStream open_stream(EntryStreamOptions options);
   // Blocks until start_index is known to be committed. Throws IndexBeyondLog.
   void check_start_index();
+  // See require_current_start.
+  void check_start_is_current();
   // Runs `function`, which may block in snapshot requests, on another thread.
   void start_task(const std::function<void()>& function);
   // Returns false if the task still runs after `timeout_ns`. Throws its exception.
@@ -75,7 +82,8 @@ class LogReplay {
   [[nodiscard]] Index get_next_result_index() const { return std::max(start_index_, get_applied_index()) + 1; }
   // Whether the snapshot at `snapshot_index` is the one of a restore up to get_next_result_index() - 1.
   [[nodiscard]] bool is_restored_snapshot(Index snapshot_index) const;
-  // Throws, unless start_index is the index from which this cluster was restored, or a later start is allowed.
+  // Throws, unless the fallback snapshot is newer than the state, start_index is the index from which this cluster was
+  // restored, or a later start is allowed.
   void handle_not_retained(const IndexNotRetained& cause);
   // The same, where `snapshot_index` is of the oldest snapshot from which the replay could continue.
   void skip_to_snapshot(Index snapshot_index, const std::vector<ReplicaId>& unanswered_node_ids = {});
@@ -86,6 +94,7 @@ class LogReplay {
   RemoteLog* log_ = access_.get_remote_log();
   const ArchiveReader* archive_ = access_.get_archive();
   std::unique_ptr<BackgroundStream> stream_;  // Its thread is stopped before each other use of access_.
+  std::optional<ArchiveFileName> fallback_snapshot_;
   Index min_snapshot_index_ = 1;
   Index start_index_ = 0;
   Index last_index_ = kMaxIndex;
@@ -93,6 +102,7 @@ class LogReplay {
   bool is_start_committed_ = false;
   bool is_started_ = false;
   bool may_start_later_ = false;
+  bool requires_current_start_ = false;
   bool is_archive_exhausted_ = false;  // Only without a cluster.
   bool is_state_incomplete_ = false;   // An exception interrupted apply_entries.
   std::stop_source stop_source_;

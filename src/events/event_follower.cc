@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "config/config_file.h"
+#include "events/saved_state.h"
 #include "flatlog/ledger.h"
 
 namespace flatlog::events {
@@ -34,8 +35,17 @@ EventFollower::EventFollower(AuditSource source, Index first_index, EventPublish
   start_replay();
 }
 
+EventFollower::~EventFollower() {
+  // An exception may have interrupted an entry.
+  const ReplicatedState* state = builder_ && std::uncaught_exceptions() == 0 ? find_state() : nullptr;
+  if (state == nullptr || state->get_applied_id().index != store_.get_status().durable_index) return;
+  save_state(store_.get_directory(), store_.get_identity().cluster_id, *state);
+}
+
 void EventFollower::start_replay() {
   replay_.emplace(source_, publisher_.get_type(), PageSize::kHuge).set_range(start_index_, kMaxIndex);
+  replay_->set_fallback_snapshot(find_saved_state(store_.get_directory(), start_index_));
+  if (may_skip_entries_) replay_->require_current_start();
 }
 
 void EventFollower::follow_log(Nanoseconds timeout_ns) {

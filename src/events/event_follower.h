@@ -15,6 +15,11 @@ class EventFollower {
   // `first_index` is for a store that has not started; 0 selects the lowest that `source` reaches. Throws Error if
   // `source` is not of the publisher's state machine.
   EventFollower(AuditSource source, Index first_index, EventPublisher& publisher, EventStore& store);
+  // Saves the state for the next start, if the store is flushed and has the events of all applied entries. That takes
+  // as long as a snapshot, so the ports should be closed first.
+  ~EventFollower();
+  EventFollower(const EventFollower&) = delete;
+  EventFollower& operator=(const EventFollower&) = delete;
 
   // Handles the entries that arrive within `timeout_ns`. An unavailable cluster is logged. Throws IndexNotRetained,
   // IndexBeyondLog, LogConflict and the store's errors.

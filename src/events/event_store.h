@@ -65,6 +65,7 @@ class EventStore {
   // Takes the result of a peer's find_end_offsets(index). Any thread may call it.
   void lower_start_offsets(Index index, std::span<const Offset> end_offsets);
 
+  [[nodiscard]] const std::filesystem::path& get_directory() const { return options_.directory; }
   [[nodiscard]] const StoreIdentity& get_identity() const { return identity_; }
   [[nodiscard]] PartitionIndex get_partition_count() const {
     return static_cast<PartitionIndex>(identity_.partition_count);
