@@ -256,3 +256,25 @@ def test_poll_counts_only_with_a_certificate_for_the_peers_host(start_cluster, c
     peer_id = connect_with_certificate(peer, "subscriber").poll_peer(0)[0]
     assert connect_with_certificate(instance, "events").poll_peer(peer_id)[1]
     assert not connect_with_certificate(instance, "subscriber").poll_peer(peer_id)[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a group has no declared list of certificate names")
+def test_certificate_cannot_move_another_group_by_joining_it(start_cluster, create_instance):
+    cluster = start_cluster(tls="true")
+    cluster.run("admin", "issue-certificate", "--name=events", "--role=subscriber", "--host=127.0.0.1")
+    cluster.run("admin", "issue-certificate", "--name=other", "--role=subscriber")
+    instance = create_instance(cluster).start().wait_for_index(1)
+    connect_with_certificate(instance, "subscriber").commit_offset("group", 7)
+    other = connect_with_certificate(instance, "other")
+    other.commit_offset("group", 9000, other.join_group("group"))
+    assert other.fetch_offset("group") == (0, 7)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two instances have no quorum")
+def test_instance_that_has_missed_a_reset_does_not_answer_the_earlier_offset(instances):
+    primary, standby = instances
+    KafkaConnection(primary).commit_offset("group", 9000)
+    standby.stop()
+    KafkaConnection(primary).commit_offset("group", 7)
+    primary.stop()
+    assert KafkaConnection(wait_until_current(start_with_peer(standby, primary))).fetch_offset("group") != (0, 9000)
