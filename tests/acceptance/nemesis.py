@@ -136,8 +136,12 @@ class Nemesis:
         self.cluster.send_signal([node_id], signal.SIGCONT)
 
         def restore_copy() -> None:
-            shutil.rmtree(directory)
-            copy.rename(directory)
+            # The directory itself stays, as on a disk that rolls back. A replica would recognize a new one as a copy.
+            for path in directory.iterdir():
+                path.unlink()
+            for path in copy.iterdir():
+                path.rename(directory / path.name)
+            copy.rmdir()
 
         return restore_copy
 
