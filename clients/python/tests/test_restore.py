@@ -72,3 +72,23 @@ def test_saved_positions_include_entries_without_commands(start_cluster, tmp_pat
             assert next(resumed_subscription).log_index == index
     finally:
         cluster.kill_nodes()
+
+
+@pytest.mark.xfail(strict=True, raises=NotRetainedError, reason="only the restored index identifies a restore")
+def test_position_after_the_last_command_continues(start_cluster, tmp_path):
+    old_cluster = start_cluster()
+    command_index = deposit(old_cluster)
+    old_cluster.run("admin", "snapshot")
+    old_cluster.run("backup", "--directory", tmp_path / "backup")
+    old_cluster.kill_nodes()
+
+    cluster = create_small_cluster(old_cluster.config_path.parent / "new", {})
+    cluster.run("restore", "--from", tmp_path / "backup")
+    try:
+        cluster.start_stopped_nodes()
+        cluster.wait_until_recovered()
+        index = deposit(cluster)
+        with Subscription(cluster.config_path, command_index + 1) as subscription:
+            assert next(subscription).log_index == index
+    finally:
+        cluster.kill_nodes()

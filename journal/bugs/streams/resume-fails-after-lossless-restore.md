@@ -11,3 +11,5 @@ session's close followed that command. It skips nothing, and the subscription's 
 Hashing the last command's index instead would drop the check of the saved checksum, and readers of 0.4 would no longer
 recognize a restore. Both could turn a false error into a silent gap. A safe fix stores the indexes and checksums of those entries in
 the restored state, and sends them with `not_retained`, which changes the state format and the stream protocol.
+
+**Test.** `test_position_after_the_last_command_continues`, an expected failure.
