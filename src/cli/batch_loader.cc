@@ -35,6 +35,14 @@ constexpr const char* kRepeatedRowsMessage =
     "nothing was booked, because a file with these rows was loaded before under another --batch-name, or without one. "
     "To continue that load, repeat its command. Only if the rows must be booked once more, as a daily fee or rows that "
     "were all declined, pass --skip-check earlier-load";
+constexpr const char* kOtherEncodingMessage =
+    "nothing was booked, because a file with these rows, but references in another encoding, was loaded before under "
+    "another --batch-name. If this is a copy, load the original with its name. If its references are other text, pass "
+    "--skip-check earlier-load";
+constexpr const char* kSimilarRowsMessage =
+    "nothing was booked, because a file with the same accounts and amounts, in all rows or only in the first 8, was "
+    "loaded before by version 0.4.0 without a name. To continue that load, omit --batch-name. If all rows of this file "
+    "are new, pass --skip-check earlier-load";
 constexpr const char* kExpiredBatchMessage =
     "nothing was booked, because a file with this --batch-name and content was loaded before, and its batch has "
     "expired, which takes 400 days";
@@ -171,9 +179,12 @@ class BatchLoader {
       if (!ids.name_id) throw RefusedFileError(kNoNameMessage);
       check_name_claim(read_claim(*ids.name_id));
       if (std::ranges::any_of(ids.similarity_ids, is_other_owner)) throw RefusedFileError(kNameConflictMessage);
-      if (checks_rows &&
-          (is_other_owner(ids.rows_id) || std::ranges::any_of(ids.unnamed_similarity_ids, is_other_owner))) {
-        throw RefusedFileError(kRepeatedRowsMessage);
+    }
+    if (checks_rows) {
+      if (is_other_owner(ids.rows_id)) throw RefusedFileError(kRepeatedRowsMessage);
+      if (std::ranges::any_of(ids.unnamed_similarity_ids, is_other_owner)) throw RefusedFileError(kSimilarRowsMessage);
+      if (ids.encoding_flags != 0 && read_claim(ids.ascii_rows_id).value_or(ids.encoding_flags) != ids.encoding_flags) {
+        throw RefusedFileError(kOtherEncodingMessage);
       }
     }
     if (ids.name_id) {
@@ -182,6 +193,11 @@ class BatchLoader {
       const ledger::Amount claim = write_claim(*ids.name_id, digest << kDayBits | day);
       check_name_claim(claim);
       if (!has_batch) first_origin_time_s_ = (claim & ((1U << kDayBits) - 1)) * kSecondsPerDay;
+    }
+    // rows_id tells the texts of one encoding apart, but those of two encodings cannot be compared.
+    if (ids.encoding_flags != 0 && write_claim(ids.ascii_rows_id, ids.encoding_flags) != ids.encoding_flags &&
+        checks_rows) {
+      throw RefusedFileError(kOtherEncodingMessage);
     }
     if (write_claim(ids.rows_id, owner) != owner && checks_rows) throw RefusedFileError(kRepeatedRowsMessage);
   }

@@ -245,7 +245,7 @@ class RowParser {
     const bool is_key_padded = !key.empty() && key.size() != get_exact_cell(kHoldKey).text.size();
     RowText text{.trimmed_hold_id = is_key_padded ? card::derive_id(key) : values.hold_id};
     const TextChecksums reference = hash_text(get_cell(kReference), text_buffer_);
-    text.reference_checksum = reference.exact;
+    text.reference_checksums = reference;
     text.checksum_sums = reference;
     for (const std::size_t index : ignored_indexes_) {
       const TextChecksums cell = hash_text(trim_blanks(row_.cells[index].text), text_buffer_);

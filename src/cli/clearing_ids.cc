@@ -26,6 +26,17 @@ bool starts_with_combining_mark(std::string_view text) {
   return bytes >= "\xCC\x80" && bytes <= "\xCD\xAF" && bytes.size() == 2 && (bytes[1] & 0xC0) == 0x80;
 }
 
+// For the first byte of `text`.
+std::uint8_t get_encoding_flags(std::string_view text) {
+  constexpr std::uint8_t kNonAscii = 1;
+  constexpr std::uint8_t kDecomposed = 2;
+  constexpr std::uint8_t kNotUtf8 = 4;
+  if ((text.front() & 0x80) == 0) return 0;
+  if (starts_with_combining_mark(text)) return kDecomposed;
+  const bool is_lead_byte = (text.front() & 0x40) != 0;
+  return is_lead_byte && (text.size() == 1 || (text[1] & 0xC0) != 0x80) ? kNotUtf8 : kNonAscii;
+}
+
 std::uint64_t hash_string(std::string_view text) {
   return text.empty() ? 0 : compute_checksum(std::as_bytes(std::span(text)), 0);
 }
@@ -44,10 +55,12 @@ TextChecksums hash_text(std::string_view text, std::string& buffer) {
   const std::uint64_t ascii_checksum = hash_string(buffer);
   if (buffer.size() == text.size()) return {ascii_checksum, ascii_checksum};
   buffer.clear();
+  std::uint8_t encoding_flags = 0;
   for (std::string_view rest = text; !rest.empty(); rest.remove_prefix(1)) {
+    encoding_flags |= get_encoding_flags(rest);
     if (!rest.starts_with("\r\n")) buffer += rest.front() == '\r' ? '\n' : rest.front();
   }
-  return {hash_string(buffer), ascii_checksum};
+  return {hash_string(buffer), ascii_checksum, encoding_flags};
 }
 
 ClearingHasher::ClearingHasher(std::string batch_name) : batch_name_(std::move(batch_name)) {
@@ -69,8 +82,11 @@ void ClearingHasher::add_row(const ClearingRow& row, const RowText& text) {
                                                   text.checksum_sums.exact};
   text_checksum_ = compute_checksum(view_bytes(exact_fields), 0);
   std::array<std::uint64_t, 8> row_fields = fields;
-  row_fields.back() = text.reference_checksum;
+  row_fields.back() = text.reference_checksums.exact;
   row_checksum_sum_ += compute_checksum(view_bytes(row_fields), 0);
+  row_fields.back() = text.reference_checksums.ascii;
+  ascii_row_checksum_sum_ += compute_checksum(view_bytes(row_fields), 0);
+  encoding_flags_ |= text.reference_checksums.encoding_flags;
   transfer_checksum_sum_ += compute_checksum(view_bytes(fields).first(kTransferBytes), 0);
   if (++row_count_ == kPrefixRowCount) prefix_checksum_sum_ = transfer_checksum_sum_;
 }
@@ -83,6 +99,8 @@ ClearingIds ClearingHasher::get_ids() const {
       .content_digest =
           card::derive_id(fmt::format("clearing content:{}:{}:{}", batch_id.high, batch_id.low, text_checksum_)).high,
       .rows_id = card::derive_id(fmt::format("clearing rows:{}:{}", row_count_, row_checksum_sum_)),
+      .ascii_rows_id = card::derive_id(fmt::format("clearing ASCII rows:{}:{}", row_count_, ascii_row_checksum_sum_)),
+      .encoding_flags = encoding_flags_,
       .similarity_ids = make_similarity_ids(batch_name_),
       .unnamed_similarity_ids = make_similarity_ids("")};
 }

@@ -19,16 +19,21 @@ struct ClearingIds {
   std::optional<ledger::card::Id> name_id;  // Covers only the name, if there is one.
   std::uint64_t content_digest = 0;         // Covers batch_id and the exact text.
   ledger::card::Id rows_id;                 // Covers the rows in any order, without the name and the ignored columns.
+  // Like rows_id, but of the references it covers only the visible ASCII characters, which are equal in each encoding.
+  ledger::card::Id ascii_rows_id;
+  std::uint8_t encoding_flags = 0;  // Of all references.
   // What version 0.4.0 claimed for a load with this name, and for one without a name. They cover only accounts, amounts
   // and currencies: of the first rows, and last of all rows in any order.
   std::vector<ledger::card::Id> similarity_ids;
   std::vector<ledger::card::Id> unnamed_similarity_ids;
 };
 
-// Both are 0 for an empty text, and equal for all line endings.
+// All fields are 0 for an empty text, and equal for all line endings.
 struct TextChecksums {
   std::uint64_t exact = 0;
   std::uint64_t ascii = 0;  // Of the unaccented, visible ASCII characters.
+  // 0 for ASCII. Otherwise it differs between composed UTF-8, decomposed UTF-8 and legacy encodings.
+  std::uint8_t encoding_flags = 0;
 };
 
 // Overwrites `buffer`.
@@ -36,7 +41,7 @@ TextChecksums hash_text(std::string_view text, std::string& buffer);
 
 struct RowText {
   ledger::card::Id trimmed_hold_id;  // Derived from hold_key without its surrounding spaces.
-  std::uint64_t reference_checksum = 0;
+  TextChecksums reference_checksums;
   TextChecksums checksum_sums;  // Of the reference and the ignored columns.
 };
 
@@ -56,6 +61,8 @@ class ClearingHasher {
   std::uint64_t row_count_ = 0;
   std::uint64_t text_checksum_ = 0;
   std::uint64_t row_checksum_sum_ = 0;
+  std::uint64_t ascii_row_checksum_sum_ = 0;
+  std::uint8_t encoding_flags_ = 0;
   std::uint64_t transfer_checksum_sum_ = 0;
   std::optional<std::uint64_t> prefix_checksum_sum_;
 };

@@ -53,6 +53,7 @@ def test_file_that_was_loaded_without_a_name_is_refused_with_one(cluster):
     assert load_rows(cluster, PREVIOUS_EXECUTABLE, range(10)).returncode == 0
     for amounts in (range(10), range(9), reversed(range(10))):
         assert "was loaded before" in load_rows(cluster, EXECUTABLE, amounts, "--batch-name=monday").stderr
+    assert "only in the first 8" in load_rows(cluster, EXECUTABLE, range(20), "--batch-name=tuesday").stderr
     assert get_credit(cluster) == sum(range(10))
 
 

@@ -109,6 +109,20 @@ def test_copies_of_a_file_are_booked_once(open_ledger):
         assert next(event for event in subscription if event.request.user_data).request.user_data == ROWS[1][6].encode()
 
 
+def test_copy_in_another_encoding_is_refused_under_another_name(open_ledger):
+    cluster, ledger = open_ledger()
+    text = HEADER.strip() + ",reference\n1,2,5,840,Café\n"
+    assert load_bytes(cluster.config_path, text.encode()).returncode == 0
+    for content in (text.encode("cp1252"), unicodedata.normalize("NFD", text).encode()):
+        assert "in another encoding" in load_bytes(cluster.config_path, content, name="tuesday").stderr
+    assert get_posted(ledger) == [-5, 5, 0]
+    other_text = text.replace("é", "è")
+    assert load_bytes(cluster.config_path, other_text.encode(), name="tuesday").returncode == 0
+    for options in (["--skip-check=earlier-load"], []):
+        assert load_bytes(cluster.config_path, other_text.encode("cp1252"), *options, name="friday").returncode == 0
+    assert get_posted(ledger) == [-15, 15, 0]
+
+
 def test_concurrent_loads_book_one_file_for_a_name_and_one_name_for_a_file(open_ledger, tmp_path):
     cluster, ledger = open_ledger()
     loads = [*((f"1,2,{100 + number},840\n", "one") for number in range(4)),
