@@ -160,6 +160,8 @@ BackupResult create_backup(RemoteLog& log, const fs::path& directory, const Back
   const LogEndSet logs = log.read_log_ends();
   check_logs_are_complete(log.get_config(), logs, options);
   check_replicas_are_lost(log, logs, options);
+  // A learner may have the only copy of what the lost replicas committed.
+  if (!options.lost_replica_ids.empty() && !logs.has_majority(log.get_config())) log.enable_learner_sources();
   const fs::path temporary_path = get_incomplete_backup_path(path);
   if (fs::exists(temporary_path)) {
     throw_error("{} is left from an interrupted backup; move it away", temporary_path.string());

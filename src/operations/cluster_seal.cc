@@ -39,9 +39,10 @@ ClusterSeal::ClusterSeal(Config config, const NodeStatuses& nodes, Network& netw
     : timeout_ns_(timeout_ns), clock_(clock) {
   config.nodes.clear();  // It may lack a member that only the answers name.
   for (const NodeStatus& node : nodes) {
-    if (!has_answered(node) || node.status.role == Role::kObserver) continue;
+    const bool is_observer = node.status.role == Role::kObserver;
+    if (!has_answered(node) || (is_observer && !config.tls.is_enabled)) continue;
     config.nodes.push_back({.id = node.id, .address = node.address});
-    replica_ids_.push_back(node.id);
+    (is_observer ? observer_ids_ : replica_ids_).push_back(node.id);
   }
   client_.emplace(std::move(config), network, clock_);
 }
@@ -55,6 +56,10 @@ void ClusterSeal::seal_replicas() {
     generations_[id] = generation;
   }
   for (const auto& [id, generation] : generations_) replace_generation(id, {generation, generation});
+  // This request changes no generation. An observer that has not been current withholds its log until it gets one.
+  const SealRequest notice{own_generation_, own_generation_};
+  if (!observer_ids_.empty())
+    client_->send_to_nodes(observer_ids_, RequestType::kSetSeal, view_bytes(notice), timeout_ns_);
 }
 
 // The new generation is one that no cancellation ends. All commands take the replicas in the same order.

@@ -9,7 +9,7 @@
 
 namespace flatlog {
 
-// Seals and unseals the replicas that answered in `nodes`. Observers count in no majority, and are left out.
+// Seals and unseals the replicas that answered in `nodes`. Observers count in no majority, and get no seal.
 class ClusterSeal {
  public:
   // Each change may take `timeout_ns`. `network` has the role `admin`. It and `clock` outlive this object.
@@ -35,6 +35,7 @@ class ClusterSeal {
   void replace_generation(ReplicaId id, const SealRequest& request);
 
   std::vector<ReplicaId> replica_ids_;
+  std::vector<ReplicaId> observer_ids_;  // Empty without TLS.
   Nanoseconds timeout_ns_;
   Clock& clock_;
   std::optional<AdminClient> client_;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/logging.h"
+
 namespace flatlog {
 namespace {
 
@@ -17,7 +19,13 @@ void ArchiveReporter::poll_connections() {
   connections_.remove_if([&](StreamConnection& connection) {
     try {
       return connection.read_frame(0).has_value();
-    } catch (const StreamFailure&) {
+    } catch (const StreamFailure& failure) {
+      if (failure.get_reason() == DisconnectReason::kInvalidRequest && !std::exchange(has_logged_refusal_, true)) {
+        log_message(LogLevel::kWarning,
+                    "replica {} refuses the archive's reports, so its status and metrics ignore this archiver; issue "
+                    "subscriber.pem with `--role archiver`",
+                    connection.get_source().id);
+      }
       failed_ids_.push_back(connection.get_source().id);
       return true;
     }

@@ -36,6 +36,7 @@ class ArchiveReporter {
   std::list<StreamConnection> connections_;
   std::vector<ReplicaId> failed_ids_;  // Since the last report_index.
   Nanoseconds next_report_ns_ = 0;
+  bool has_logged_refusal_ = false;
 };
 
 }  // namespace flatlog

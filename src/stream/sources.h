@@ -18,7 +18,7 @@ struct StreamSource {
   bool avoids_leader = true;
   bool is_fallback = false;             // It was not current, and no current source has served since.
   bool is_commit_index_source = false;  // It is asked only for its commit index.
-  bool may_be_learner = false;          // The caller has named this node. Otherwise, a learner's log is not trusted.
+  bool may_be_learner = false;          // The caller has named this node, or has no majority to read from.
 };
 
 // In order of preference.

@@ -102,6 +102,19 @@ TEST_F(LearnerCertificateTest, SubscriberReadsALearnerOnlyIfItNamesThatNode) {
   EXPECT_THAT(cluster_.run_command({"tail", "--from", index, "--to", index, "--replica", "4"}), Succeeds());
 }
 
+TEST_F(LearnerCertificateTest, RecoverReadsALearnerThatIsTheOnlySurvivor) {
+  const Index index = cluster_.deposit_amount(1, 5).at("index");
+  issue_certificate();
+  start_learner();
+  for (const ReplicaId id : {1, 2, 3}) cluster_.get_nodes().kill_node(id);
+  wait_until("the loss of the leader", [&] { return cluster_.get_node_status(4).at("leader_id").is_null(); });
+  const CommandResult result =
+      cluster_.run_command({"recover", "--survivors", "4", "--lost-replicas", "1,2,3", "--hosts", "127.0.0.1",
+                            "--directory", cluster_.get_directory() / "new"});
+  ASSERT_THAT(result, Succeeds());
+  EXPECT_GE(result.parse_json().at("last_index"), index);
+}
+
 TEST_F(LearnerCertificateTest, FeatureLevelOfALearnerPreventsNoRevocation) {
   issue_certificate();
   cluster_.run_request({"admin", "add-learner", "--replica", "4"});

@@ -10,6 +10,7 @@
 #include "net/revocation_file.h"
 #include "os/linux_clock.h"
 #include "provision/external_files.h"
+#include "support/known_issue.h"
 #include "tls/certificates.h"
 
 namespace flatlog::cluster_test {
@@ -28,6 +29,14 @@ std::vector<std::string> read_documented_steps() {
     steps.push_back(text.substr(start, text.find("```", start) - start));
   }
   return steps;
+}
+
+// Returns the index of a deposit whose commit node `id` has stored.
+Index store_deposit(TestCluster& cluster, ReplicaId id) {
+  const Index index = cluster.deposit_amount(1, 5).at("index");
+  const Index next_index = cluster.deposit_amount(1, 5).at("index");  // It records the commit of the first.
+  wait_until("the write", [&] { return cluster.get_node_status(id).at("durable_index") >= next_index; });
+  return index;
 }
 
 // The cluster's directory stands for all machines, and operator_directory for the one that keeps ca.key.
@@ -84,6 +93,19 @@ class RevocationTest : public testing::Test {
 
   CommandResult read_balance_as(const std::string& name) const {
     return cluster.run_command({"ledger", "balance", "--account", "1", "--certificate", name});
+  }
+
+  // Returns once node 3 has stopped, and stores the commit of entry 1.
+  void stop_third_node() {
+    store_deposit(cluster, 3);
+    cluster.get_nodes().kill_node(3);
+    cluster.wait_for_leader();
+  }
+
+  // Starts node 3, and reads entry 1 from it as a subscriber.
+  CommandResult read_from_third_node() {
+    cluster.get_nodes().start_node(3);
+    return cluster.run_command({"tail", "--replica", "3", "--from", "1", "--to", "1", "--timeout-ms", "30000"});
   }
 
   TestCluster cluster{{.init_arguments = {"--tls"}}};
@@ -205,6 +227,32 @@ TEST_F(RevocationTest, ClientRefusesARevokedNodeOnTheReportsOfTheOthersOrByTheFi
   EXPECT_THAT(read_status(), testing::HasSubstr("is revoked"));
 }
 
+TEST_F(RevocationTest, KnownIssueNodeThatWasDownRefusesTheRevokedCertificate) {
+  stop_third_node();
+  revoke_remotely("subscriber");
+  cluster.get_nodes().stop_nodes();
+  check_known_issue(read_from_third_node().exit_status != 0,
+                    "a node that was down during a revocation accepts the certificate until it has applied the entry");
+}
+
+TEST_F(RevocationTest, KnownIssueSubscriberWithoutTheFileRefusesARevokedNode) {
+  stop_third_node();
+  revoke_remotely("node-3");
+  check_known_issue(read_from_third_node().exit_status != 0,
+                    "a subscriber whose tls_directory lacks the file revocations reads from a revoked node");
+}
+
+TEST_F(RevocationTest, ArchiverWithAConsumerCertificateWarnsOfItsRefusedReports) {
+  ASSERT_EQ(run_step("flatlog admin issue-certificate --config cluster.toml --name analytics --role subscriber"), 0);
+  install_file("analytics.pem", "subscriber.pem");
+  install_file("analytics.key", "subscriber.key");
+  const fs::path log_path = cluster.get_directory() / "archiver.log";
+  const ChildProcess archiver({.arguments = {FLATLOG_EXECUTABLE, "archive", "--config", cluster.get_config_path(),
+                                             "--directory", cluster.get_directory() / "archive"},
+                               .error_path = log_path});
+  wait_until("the warning", [&] { return read_file(log_path).find("--role archiver") != std::string::npos; });
+}
+
 TEST_F(RevocationTest, IssuesWithCaThatWasAppendedByHand) {
   const TemporaryDirectory other;
   create_certificate_authority(other.get_path(), cluster.get_nodes().get_config().cluster_id);
@@ -252,6 +300,24 @@ TEST(NewNodeTest, WithholdsItsLogUntilItHasBeenCurrent) {
   EXPECT_EQ(read_deposit(), "");
   nodes.start_node(2);
   wait_until("the deposit", [&] { return !read_deposit().empty(); });
+}
+
+TEST(NewNodeTest, RecoverReadsAnObserverThatHasNotBeenCurrent) {
+  TestCluster cluster({.init_arguments = {"--tls", "--observers", "1"}});
+  LocalCluster& nodes = cluster.get_nodes();
+  cluster.start_cluster();
+  const Index index = store_deposit(cluster, 4);
+  for (const ReplicaId id : {1, 2, 3, 4}) nodes.kill_node(id);
+  // As after the loss of the voters in the middle of its first copy.
+  RevocationFile(ExternalFiles(cluster.get_config_path(), nodes.get_config().cluster_id, 4).revocation_record)
+      .set_outdated(true);
+  nodes.start_node(4);
+  wait_until("the entry", [&] { return cluster.get_node_status(4).at("commit_index") >= index; });
+  const CommandResult result =
+      cluster.run_command({"recover", "--survivors", "4", "--lost-replicas", "1,2,3", "--hosts", "127.0.0.1",
+                           "--directory", cluster.get_directory() / "new"});
+  ASSERT_THAT(result, Succeeds());
+  EXPECT_GE(result.parse_json().at("last_index"), index);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/logging.h"
+#include "node/control/known_nodes.h"
 #include "node/frontend/long_result_pool.h"
 #include "node/snapshot/snapshot_schedule.h"
 #include "protocol/datagram_messages.h"
@@ -325,7 +326,11 @@ void ClientAgent::handle_request(Slot& slot, Bytes frame) {
   } else if (type == RequestType::kGetStalls) {
     answer_stalls_request(slot, request, load_struct<StallsRequest>(payload));
   } else if (type == RequestType::kSetSeal) {
-    const SealStatus status = replica_.tasks.seal.handle_request(load_struct<SealRequest>(payload));
+    const auto seal_request = load_struct<SealRequest>(payload);
+    // An observer is never sealed, and the recovery must not wait until it is current.
+    if (is_sealed(seal_request.generation) && is_configured_observer(replica_.config, replica_.id))
+      replica_.tasks.revocations.is_outdated = false;
+    const SealStatus status = replica_.tasks.seal.handle_request(seal_request);
     answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(status));
   } else {
     forward_request(slot, request, payload);
