@@ -10,6 +10,8 @@ from harness import BASE_PORT, SMALL_SETTINGS, Cluster, parse_arguments, report_
 
 PROCESS_COUNT = 8
 HANDSHAKE_COUNT = 20_000
+TOLERANCE_MIB = 64
+SETTINGS = SMALL_SETTINGS | {"thread_mode": "compact"}
 
 
 def run_handshakes():
@@ -24,10 +26,23 @@ def run_handshakes():
             connection.recv(24)
 
 
+def read_budget_mib():
+    return int(re.search(r"memory budget: (\d+) MiB", cluster.read_log(1))[1])
+
+
+def read_anonymous_mib():
+    status = Path(f"/proc/{cluster.processes[1].pid}/status").read_text()
+    return int(re.search(r"RssAnon:\s*(\d+)", status)[1]) // 1024
+
+
 arguments = parse_arguments(__doc__)
-with Cluster(SMALL_SETTINGS | {"thread_mode": "compact"}, replica_count=1, init_options=["--tls"]) as cluster:
+# The budget also has reserves for saves and consumers, which must not hide the cache.
+with Cluster(SETTINGS, replica_count=1) as cluster:
     cluster.start_all()
-    budget_mib = int(re.search(r"memory budget: (\d+) MiB", cluster.read_log(1))[1])
+    plaintext_budget_mib = read_budget_mib()
+with Cluster(SETTINGS, replica_count=1, init_options=["--tls"]) as cluster:
+    cluster.start_all()
+    tls_budget_mib, initial_mib = read_budget_mib() - plaintext_budget_mib, read_anonymous_mib()
     clients = [multiprocessing.get_context("fork").Process(target=run_handshakes) for _ in range(PROCESS_COUNT)]
     for client in clients:
         client.start()
@@ -35,7 +50,7 @@ with Cluster(SMALL_SETTINGS | {"thread_mode": "compact"}, replica_count=1, init_
         client.join()
     if any(client.exitcode for client in clients):
         raise RuntimeError("a handshake failed")
-    status = Path(f"/proc/{cluster.processes[1].pid}/status").read_text()
-    anonymous_mib = int(re.search(r"RssAnon:\s*(\d+)", status)[1]) // 1024
-report_result(anonymous_mib <= budget_mib, f"at most the budget of {budget_mib} MiB",
-              f"{anonymous_mib} MiB of anonymous memory after {HANDSHAKE_COUNT} handshakes")
+    growth_mib = read_anonymous_mib() - initial_mib
+report_result(growth_mib <= tls_budget_mib + TOLERANCE_MIB,
+              f"a growth of at most {TOLERANCE_MIB} MiB beyond the {tls_budget_mib} MiB that TLS adds to the budget",
+              f"{growth_mib} MiB after {HANDSHAKE_COUNT} handshakes")
