@@ -8,7 +8,7 @@ source "$(dirname "$0")/common.sh"
 unshare --net --mount --pid --fork --mount-proc true || skip_test "this host does not allow creating namespaces"
 
 install_test_packages
-install_packages e2fsprogs faketime iproute2 nftables strace || skip_test "the packages above are missing"
+install_packages e2fsprogs iproute2 nftables strace || skip_test "the packages above are missing"
 unpack_prometheus
 build_preset release
 
