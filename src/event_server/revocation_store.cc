@@ -11,9 +11,9 @@ namespace {
 constexpr auto kCheckInterval = std::chrono::seconds(1);
 
 // Returns whether a replica rejects the handshake, and none accepts it.
-bool is_certificate_rejected(const Config& config) {
+bool is_certificate_rejected(const Config& config, const std::stop_token& stop_token) {
   try {
-    RemoteLog(config).check_access();
+    RemoteLog(config).check_access(stop_token);
   } catch (const ClusterUnreachable&) {
     return false;
   } catch (const ClusterUnavailable&) {
@@ -36,11 +36,12 @@ RevocationStore::RevocationStore(const std::filesystem::path& directory, service
     std::condition_variable_any condition;
     while (!stop_token.stop_requested()) {
       try {
-        if (!store.is_current()) check_access(*config, store);
+        if (!store.is_current()) check_access(*config, store, stop_token);
       } catch (const Error& error) {
         log_message(LogLevel::kWarning, "cannot check or record whether the nodes accept subscriber.pem: {}",
                     error.what());
       }
+      if (stop_token.stop_requested()) return;
       std::unique_lock lock(mutex_);
       is_first_check_pending_ = false;
       update_transport();
@@ -49,8 +50,8 @@ RevocationStore::RevocationStore(const std::filesystem::path& directory, service
   });
 }
 
-void RevocationStore::check_access(const Config& config, const EventStore& store) {
-  if (!is_certificate_rejected(config)) return;
+void RevocationStore::check_access(const Config& config, const EventStore& store, const std::stop_token& stop_token) {
+  if (!is_certificate_rejected(config, stop_token)) return;
   const std::scoped_lock lock(mutex_);
   if (store.is_current() || file_.is_outdated()) return;
   log_message(LogLevel::kError, "the nodes reject subscriber.pem, so no client is served; install a new certificate");

@@ -10,6 +10,7 @@
 #include "net/revocation_file.h"
 #include "os/linux_clock.h"
 #include "provision/external_files.h"
+#include "stream/remote_log.h"
 #include "support/known_issue.h"
 #include "tls/certificates.h"
 
@@ -251,6 +252,19 @@ TEST_F(RevocationTest, ArchiverWithAConsumerCertificateWarnsOfItsRefusedReports)
                                              "--directory", cluster.get_directory() / "archive"},
                                .error_path = log_path});
   wait_until("the warning", [&] { return read_file(log_path).find("--role archiver") != std::string::npos; });
+}
+
+TEST_F(RevocationTest, AccessCheckAsksSilentReplicasConcurrentlyAndCanBeStopped) {
+  for (const ReplicaId id : {1, 2, 3}) cluster.pause_node(id);
+  RemoteLog log(cluster.get_nodes().get_config());
+  LinuxClock clock;
+  const Nanoseconds start_time_ns = clock.get_monotonic_ns();
+  EXPECT_THROW(log.check_access(), ClusterUnreachable);
+  EXPECT_LT(clock.get_monotonic_ns() - start_time_ns, 3 * LinuxNetworkOptions().handshake_timeout_ns);
+
+  std::stop_source stop_source;
+  stop_source.request_stop();
+  EXPECT_NO_THROW(log.check_access(stop_source.get_token()));
 }
 
 TEST_F(RevocationTest, IssuesWithCaThatWasAppendedByHand) {
