@@ -1,5 +1,7 @@
 #include "provision/consensus_records.h"
 
+#include <memory>
+#include <system_error>
 #include <thread>
 #include <utility>
 
@@ -104,7 +106,7 @@ void ConsensusRecords::copy_seal(Nanoseconds now_ns) {
   const SealGeneration generation = tasks_.seal.generation;
   if (generation == copied_generation_ || now_ns < seal_copy_file_.retry_time_ns) return;
   copied_generation_ = generation;
-  std::packaged_task write([file = seal_copy_file_, generation, now_ns]() mutable {
+  const auto write = std::make_shared<std::packaged_task<RecordFile()>>([file = seal_copy_file_, generation, now_ns]() mutable {
     // A directory without metadata may be the mount point of a missing volume.
     if (std::error_code error; std::filesystem::exists(file.path.parent_path() / kMetadataFileName, error)) {
       std::ignore = file.try_save_content(encode_file(StoredSeal{.generation = generation}), now_ns);
@@ -113,8 +115,12 @@ void ConsensusRecords::copy_seal(Nanoseconds now_ns) {
     }
     return file;
   });
-  seal_copy_write_ = write.get_future();
-  std::thread(std::move(write)).detach();
+  seal_copy_write_ = write->get_future();
+  try {
+    std::thread([write] { (*write)(); }).detach();
+  } catch (const std::system_error&) {
+    (*write)();  // At the limit of tasks.
+  }
 }
 
 void ConsensusRecords::save_changes(const MembershipRecord& membership, Nanoseconds now_ns) {

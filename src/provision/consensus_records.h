@@ -31,7 +31,7 @@ class ConsensusRecords {
     Nanoseconds retry_time_ns = 0;  // 0 unless the last attempt has failed.
   };
 
-  // Does not wait for the data directory, whose disk may be stalled.
+  // Does not wait for the data directory, whose disk may be stalled, unless no thread can start.
   void copy_seal(Nanoseconds now_ns);
 
   TaskState& tasks_;
