@@ -52,7 +52,7 @@ void replay_archive(const ArchiveReader& reader, Index last_index, ReplicatedSta
   if (state.get_applied_id().index == 0) throw_error("there is no entry to restore; the first entry has index 1");
 }
 
-ClusterSettings read_last_settings(const ArchiveReader& reader, ReplicatedState& state) {
+LoggedConfiguration read_last_configuration(const ArchiveReader& reader, ReplicatedState& state) {
   const EntryId base_id = reader.load_snapshot(kMaxIndex, [&](SnapshotInput& input) {
     SettingsInput settings_input(input, state);
     try {
@@ -61,11 +61,12 @@ ClusterSettings read_last_settings(const ArchiveReader& reader, ReplicatedState&
       if (state.get_settings().state_machine_id == 0) throw;
     }
   });
-  ClusterSettings settings = state.get_settings();
+  LoggedConfiguration logged{state.get_settings(), state.get_membership()};
   reader.read_entries(base_id.index + 1, kMaxIndex, base_id, [&](const Entry& entry) {
-    if (entry.header.type == EntryType::kSettings) settings = load_struct<ClusterSettings>(entry.payload);
+    if (entry.header.type == EntryType::kSettings) logged.settings = load_struct<ClusterSettings>(entry.payload);
+    if (entry.header.type == EntryType::kMembership) logged.membership = load_struct<Membership>(entry.payload);
   });
-  return settings;
+  return logged;
 }
 
 std::map<std::string, std::uint64_t> list_changed_parameters(const ClusterSettings& logged,

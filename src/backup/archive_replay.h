@@ -12,9 +12,13 @@ namespace flatlog {
 // snapshot replace a corrupt one.
 void replay_archive(const ArchiveReader& reader, Index last_index, ReplicatedState& state);
 
-// Returns the settings that are in force at the end of `reader`, without a replay. `state` is new, and is left
-// unusable.
-ClusterSettings read_last_settings(const ArchiveReader& reader, ReplicatedState& state);
+struct LoggedConfiguration {
+  ClusterSettings settings;
+  Membership membership;
+};
+
+// Returns what is in force at the end of `reader`, without a replay. `state` is new, and is left unusable.
+LoggedConfiguration read_last_configuration(const ArchiveReader& reader, ReplicatedState& state);
 
 // Returns, by key, each parameter of `logged` that a cluster with the local settings of `state` would change.
 std::map<std::string, std::uint64_t> list_changed_parameters(const ClusterSettings& logged,

@@ -131,6 +131,8 @@ class NewClusterDirectory final : public ReplacementCluster {
     return local.state.get_applied_id().index;
   }
 
+  [[nodiscard]] Membership get_recovered_membership() const override { return recovered_membership_; }
+
   void discard_files() override {
     if (created_path_.empty()) return;
     delete_cluster_files();
@@ -163,8 +165,9 @@ class NewClusterDirectory final : public ReplacementCluster {
   // The operator's file may lack changes that were made only in the replicas' files.
   void adopt_logged_settings() {
     LocalState local(load_config(config_path_), type_);
-    const ClusterSettings logged =
-        read_last_settings(ArchiveReader(std::array{created_path_ / kBackupName}), local.state);
+    const auto [logged, membership] =
+        read_last_configuration(ArchiveReader(std::array{created_path_ / kBackupName}), local.state);
+    recovered_membership_ = membership;
     const std::vector<std::string> settings = get_logged_settings(logged, local.state);
     if (settings.empty()) return;
     log_message(LogLevel::kInfo, "the recovered log has {}, which only --set overrides", fmt::join(settings, ", "));
@@ -179,6 +182,7 @@ class NewClusterDirectory final : public ReplacementCluster {
   const StateMachineType& type_;
   fs::path created_path_;
   fs::path config_path_;
+  Membership recovered_membership_;
   bool has_logged_settings_ = false;
   bool has_changed_settings_ = false;
 };

@@ -61,9 +61,10 @@ void check_majority_is_lost(const NodeStatuses& nodes, RemoteLog& log) {
 
 }  // namespace
 
-bool has_current_voter(const NodeStatuses& nodes, const Config& config) {
+bool has_current_voter(const NodeStatuses& nodes, const Config& config, const Membership& recovered_membership) {
   const auto get_rank = [](const NodeStatus& node) { return node.status.membership.get_rank(); };
-  const Membership& membership = std::ranges::max_element(nodes, {}, get_rank)->status.membership;
+  const Membership& membership = std::ranges::max(std::ranges::max_element(nodes, {}, get_rank)->status.membership,
+                                                  recovered_membership, {}, &Membership::get_rank);
   const auto is_voter = [&](const NodeStatus& node) {
     return has_answered(node) && membership.has_voter(node.id) && node.status.wait_reason != WaitReason::kRemoved;
   };

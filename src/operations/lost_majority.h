@@ -10,8 +10,8 @@ inline constexpr Nanoseconds kSurvivorStatusTimeoutNs = 2 * kSecond;
 
 // Returns whether a replica that has answered is a voter of the latest membership, also if each silent replica of
 // `config` that these logs lack has replaced one, and a replacement was unfinished. Replicas adopt only the seal of a
-// voter.
-bool has_current_voter(const NodeStatuses& nodes, const Config& config);
+// voter. `recovered_membership` counts if it is later than those of `nodes`.
+bool has_current_voter(const NodeStatuses& nodes, const Config& config, const Membership& recovered_membership = {});
 
 // A copy of a cluster that can still commit would diverge from it. Throws Error if a majority answers `client`, or if
 // one may be unreachable only from this host. Returns the statuses.

@@ -67,12 +67,15 @@ RecoveryResult StoppedCluster::recover_log(const std::vector<ReplicaId>& survivo
   try {
     backup_directory = replacement.create_files();
     seal_.seal_replicas();
-    RecoveryResult result{.backup = create_backup(log_, backup_directory, options), .is_voter_sealed = has_voter_};
+    RecoveryResult result{.backup = create_backup(log_, backup_directory, options)};
     for (const ReplicaId id : survivor_ids) {
       if (std::ranges::count(result.backup.node_ids, id) == 0) throw_unreachable_survivor(id);
     }
     check_cluster_has_stopped(client_, log_);  // Replicas may have returned during the backup.
     if (result.backup.last_index != 0) restore_backup(backup_directory, options, replacement, result);
+    // A source directory may show a removal that the survivors have missed.
+    has_voter_ = has_voter_ && has_current_voter(nodes_, log_.get_config(), replacement.get_recovered_membership());
+    result.is_voter_sealed = has_voter_;
     confirm_seal();
     return result;
   } catch (const std::exception& error) {
@@ -80,7 +83,7 @@ RecoveryResult StoppedCluster::recover_log(const std::vector<ReplicaId>& survivo
     seal_.cancel_seal();
     if (!std::filesystem::exists(backup_directory)) throw;
     throw_error(
-        "{0}\nThe backup {1} is kept, because it may be the only copy of acknowledged commands. Retry with a new "
+        "{0}\nThe backup {1} is kept, because it may be the only copy of acknowledged commands. If you retry, use a new "
         "--directory and `--from {1}`, or pass it to `flatlog restore` if no survivor runs",
         error.what(), backup_directory.string());
   }

@@ -15,6 +15,8 @@ class ReplacementCluster {
   virtual std::filesystem::path create_files() = 0;
   // Returns the last index. May be repeated with other sources after IncompleteArchive.
   virtual Index restore_log(const RestoreOptions& options) = 0;
+  // Returns the old cluster's membership at the end of the backup. It is empty before restore_log.
+  [[nodiscard]] virtual Membership get_recovered_membership() const = 0;
   // Follows any failure, and precedes the end of the seal, so that never both clusters can run. It keeps the backup,
   // which may have become the only copy.
   virtual void discard_files() = 0;

@@ -203,6 +203,33 @@ TEST(SealWarningTest, RecoverFromAnObserverWarnsThatNoVoterIsSealed) {
   EXPECT_THAT(result.error, testing::HasSubstr("no voter is sealed"));
 }
 
+TEST(SealWarningTest, RecoverWarnsIfASourceShowsTheRemovalOfTheSurvivor) {
+  TestCluster cluster({.replica_count = 5});
+  cluster.start_cluster();
+  cluster.deposit_amount(1, 100);
+  cluster.wait_for_convergence();
+  cluster.get_nodes().kill_node(5);
+  cluster.deposit_amount(1, 1);
+  cluster.run_request({"admin", "remove", "--replica", "5"});
+  const fs::path root = cluster.get_directory();
+  const Index index = cluster.run_request({"admin", "snapshot"}).at("index");
+  ASSERT_THAT(cluster.run_command({"archive", "--directory", root / "entries", "--to", std::to_string(index)}),
+              Succeeds());
+  wait_until("a backup with the snapshot", [&] {
+    fs::remove_all(root / "snapshot");
+    return cluster.run_command({"backup", "--directory", root / "snapshot"}).parse_json().at("snapshot_index") >= index;
+  });
+  restart_only(cluster, {5});
+  for (const std::string source : {"entries", "snapshot"}) {
+    const CommandResult result =
+        cluster.run_command({"recover", "--survivors", "5", "--lost-replicas", "1,2,3,4", "--from", root / source,
+                             "--directory", root / ("new-" + source), "--replicas", "1", "--base-port", "0"});
+    ASSERT_THAT(result, Succeeds());
+    EXPECT_EQ(result.parse_json().at("voter_sealed"), false) << source;
+    EXPECT_THAT(result.error, testing::HasSubstr("no voter is sealed"));
+  }
+}
+
 TEST(SealWarningTest, OnlyAVoterOfTheLatestMembershipCounts) {
   NodeStatuses nodes(3);
   for (const ReplicaId id : {1, 2, 3}) {

@@ -30,6 +30,7 @@ class FakeReplacement final : public ReplacementCluster {
     if (before_restore) before_restore();
     return ArchiveReader(options.source_directories).read_end().index;
   }
+  [[nodiscard]] Membership get_recovered_membership() const override { return {}; }
   void discard_files() override { is_discarded = true; }
 
   std::function<void()> before_restore;
