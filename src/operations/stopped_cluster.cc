@@ -83,7 +83,8 @@ RecoveryResult StoppedCluster::recover_log(const std::vector<ReplicaId>& survivo
     seal_.cancel_seal();
     if (!std::filesystem::exists(backup_directory)) throw;
     throw_error(
-        "{0}\nThe backup {1} is kept, because it may be the only copy of acknowledged commands. If you retry, use a new "
+        "{0}\nThe backup {1} is kept, because it may be the only copy of acknowledged commands. If you retry, use a "
+        "new "
         "--directory and `--from {1}`, or pass it to `flatlog restore` if no survivor runs",
         error.what(), backup_directory.string());
   }

@@ -106,15 +106,16 @@ void ConsensusRecords::copy_seal(Nanoseconds now_ns) {
   const SealGeneration generation = tasks_.seal.generation;
   if (generation == copied_generation_ || now_ns < seal_copy_file_.retry_time_ns) return;
   copied_generation_ = generation;
-  const auto write = std::make_shared<std::packaged_task<RecordFile()>>([file = seal_copy_file_, generation, now_ns]() mutable {
-    // A directory without metadata may be the mount point of a missing volume.
-    if (std::error_code error; std::filesystem::exists(file.path.parent_path() / kMetadataFileName, error)) {
-      std::ignore = file.try_save_content(encode_file(StoredSeal{.generation = generation}), now_ns);
-    } else {
-      file.retry_time_ns = now_ns + kSecond;
-    }
-    return file;
-  });
+  const auto write =
+      std::make_shared<std::packaged_task<RecordFile()>>([file = seal_copy_file_, generation, now_ns]() mutable {
+        // A directory without metadata may be the mount point of a missing volume.
+        if (std::error_code error; std::filesystem::exists(file.path.parent_path() / kMetadataFileName, error)) {
+          std::ignore = file.try_save_content(encode_file(StoredSeal{.generation = generation}), now_ns);
+        } else {
+          file.retry_time_ns = now_ns + kSecond;
+        }
+        return file;
+      });
   seal_copy_write_ = write->get_future();
   try {
     std::thread([write] { (*write)(); }).detach();
