@@ -283,25 +283,34 @@ class Checker:
     def check_message_ids(self) -> Violations:
         """Uses no model: a card hold or post takes effect at one index at most, and never after its reversal.
 
-        An unforced reversal does not cancel a forced post.
+        The exception is the first forced post of an id, which may follow a reversal, even one whose reply was lost.
         """
-        unforced_reversals: set[tuple[int, int, int]] = set()
+        commands = {entry.log_index: (entry.payload, b"") for entry, _ in self.get_commands()}
+        commands |= {reply.log_index: (attempt.payload, reply.payload) for attempt, reply in self.acknowledged
+                     if attempt.request_type == RequestType.COMMAND}
+        reversed_keys: set[tuple[int, int, int]] = set()
+        forced_keys: set[tuple[int, int, int]] = set()
         indexes: dict[tuple[int, int, int], dict[int, int]] = defaultdict(dict)  # By message and flag `reverse`.
-        for attempt, reply in sorted(self.acknowledged, key=lambda each: each[1].log_index):
-            message = decode_card_request(attempt.payload)
+        for index, (payload, result) in sorted(commands.items()):
+            message = decode_card_request(payload)
             if not message or message.operation not in (CardOperation.HOLD, CardOperation.POST):
                 continue
-            if reply.payload[0] == Code.OK and not reply.payload[1] & IS_REPEAT:
-                key = (message.flags & Flag.BATCH, message.origin_time_s, message.message_id)
-                if message.flags & (Flag.REVERSE | Flag.FORCE) == Flag.REVERSE:
-                    unforced_reversals.add(key)
-                elif key in unforced_reversals and is_forced_post(message) and not message.flags & Flag.REVERSE:
-                    unforced_reversals.remove(key)
-                    del indexes[key]
+            key = (message.flags & Flag.BATCH, message.origin_time_s, message.message_id)
+            is_reversal = message.flags & Flag.REVERSE
+            is_lost, original_index = not result, len(result) == CARD_RESULT.size and CARD_RESULT.unpack(result)[-1]
+            is_applied = not is_lost and result[0] == Code.OK and not result[1] & IS_REPEAT
+            if is_reversal and (is_applied or is_lost):
+                reversed_keys.add(key)
+            is_recorded = not is_reversal and (is_applied or is_lost or original_index == index)
+            if is_forced_post(message) and is_recorded and key in reversed_keys and key not in forced_keys:
+                indexes.pop(key, None)
+            if is_forced_post(message) and (is_applied or original_index):
+                forced_keys.add(key)
+            if is_applied:
                 earlier = indexes[key]
-                first_index = earlier.setdefault(message.flags & Flag.REVERSE, reply.log_index)
-                if min(first_index, earlier.get(Flag.REVERSE, first_index)) < reply.log_index:
-                    yield "id_applied_twice", f"{describe_attempt(attempt)} follows indexes {list(earlier.values())}"
+                if Flag.REVERSE in earlier or is_reversal in earlier:
+                    yield "id_applied_twice", f"the message at index={index} follows indexes {list(earlier.values())}"
+                earlier[is_reversal] = index
 
     def check_log_time(self) -> Violations:
         """A command's timestamp is taken between its first attempt and its reply, which bounds the clocks' offset."""

@@ -11,6 +11,7 @@ from campaign import RunOptions, record_run
 from card_model import CARD_RESULT, CardOperation, CardRequest, Flag, encode_card_request
 from checker import Checker
 from history import Attempt, History, load_history
+from ledger_model import Code
 from local_cluster import EXECUTABLE
 from wire import EntryType, RequestType, Status
 
@@ -57,6 +58,10 @@ def apply_post_after_reversal(history: History) -> None:
     apply_posts(history, Flag.REVERSE, 0)
 
 
+def apply_forced_post_twice_around_reversal(history: History) -> None:
+    apply_posts(history, Flag.FORCE, Flag.REVERSE, Flag.FORCE)
+
+
 def credit_no_counterparty(history: History) -> None:
     account, *lines = parse_lines(history.listings[-1])
     history.listings[-1] = encode_lines([account | {"available": int(account["available"]) - 1}, *lines])
@@ -88,6 +93,7 @@ def change_audited_amount(history: History) -> None:
         (change_hold_remaining, "wrong_result"),
         (apply_post_twice, "id_applied_twice"),
         (apply_post_after_reversal, "id_applied_twice"),
+        (apply_forced_post_twice_around_reversal, "id_applied_twice"),
         (credit_no_counterparty, "nonzero_sum"),
         (omit_listed_hold, "wrong_listing"),
         (fail_final_listing, "no_recovery"),
@@ -101,6 +107,24 @@ def test_checker_rejects_mutated_history(
     history = load_history(history_path)
     plant_violation(history)
     assert expected_rule in {rule for rule, _ in Checker(history).find_violations()}
+
+
+@pytest.mark.parametrize("trigger", ["none", "lost_reversal_reply", "declined_forced_post"])
+def test_first_forced_post_may_follow_a_reversal(history_path: Path, trigger: str) -> None:
+    history = load_history(history_path)
+    apply_posts(history, 0, Flag.REVERSE, Flag.FORCE, Flag.FORCE | Flag.REVERSE)
+    _, reversal, forced_post, *_ = find_card_commands(history)
+    assert reversal.reply and forced_post.reply
+    reversal_index = reversal.reply.log_index
+    if trigger == "declined_forced_post":
+        result = CARD_RESULT.pack(Code.UNKNOWN_ACCOUNT, *[0] * 6, forced_post.reply.log_index)
+        forced_post.reply = forced_post.reply._replace(payload=result)
+    checker = Checker(history)
+    assert list(checker.merge_streams()) == []
+    if trigger == "lost_reversal_reply":
+        checker.acknowledged = [each for each in checker.acknowledged if each[1].log_index != reversal_index]
+        checker.log[reversal_index - 1] = checker.log[reversal_index - 1]._replace(payload=reversal.payload)
+    assert list(checker.check_message_ids()) == []
 
 
 def test_unchanged_history_is_valid_and_fills_the_card_table(history_path: Path) -> None:

@@ -104,19 +104,19 @@ void CardChecker::check_single_application(Index index, Bytes command, Bytes res
   const card::Request request = card::decode_request(command).value_or(card::Request{});
   if (!is_message(request.operation)) return;
   const card::Result decoded = card::decode_result(result).value();
-  if (decoded.code != kOk || decoded.has_flag(card::kIsRepeat)) return;
+  if (decoded.code != kOk && decoded.original_index == 0) return;
   const std::uint32_t origin_time_s = request.has_flag(card::kBatch) ? 0 : request.origin_time_s;
-  // A forced post may follow an unforced message that was reversed, and may then be reversed itself.
-  const auto make_key = [&](unsigned flags) {
-    return std::tuple(origin_time_s, request.id.low, request.id.high, static_cast<std::uint8_t>(flags));
-  };
-  const bool counts_separately =
-      request.operation == card::Operation::kPost && request.has_flag(card::kForce) &&
-      (request.has_flag(card::kReverse) || applied_messages_.contains(make_key(card::kReverse)));
-  require_property(
-      applied_messages_.insert(make_key((request.flags & card::kReverse) | (counts_separately ? card::kForce : 0)))
-          .second,
-      "card message applied twice: index={}", index);
+  MessageState& state = messages_[{origin_time_s, request.id.low, request.id.high}];
+  const bool is_reversal = request.has_flag(card::kReverse);
+  const bool is_repeat = decoded.has_flag(card::kIsRepeat);
+  const bool is_forced_post = request.operation == card::Operation::kPost && request.has_flag(card::kForce);
+  // Only the first forced post of an id may follow its reversal.
+  if (is_forced_post && !is_reversal && !is_repeat && state.is_reversed && !state.had_forced_post) state = {};
+  state.had_forced_post |= is_forced_post;
+  if (decoded.code != kOk || is_repeat) return;
+  require_property(!state.is_reversed && (is_reversal || !state.is_applied), "card message applied twice: index={}",
+                   index);
+  (is_reversal ? state.is_reversed : state.is_applied) = true;
 }
 
 }  // namespace flatlog

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <map>
-#include <set>
+#include <tuple>
 #include <vector>
 
 #include "base/random.h"
@@ -36,6 +36,12 @@ class CardChecker {
     std::pair<std::uint64_t, std::uint64_t> occupancy;
   };
 
+  struct MessageState {
+    bool is_applied = false;
+    bool is_reversed = false;
+    bool had_forced_post = false;
+  };
+
   Observation predict_observation(Index index, Bytes command);
   void check_single_application(Index index, Bytes command, Bytes result);
 
@@ -45,8 +51,8 @@ class CardChecker {
   std::uint64_t entry_count_ = 0;
   Nanoseconds time_ns_ = 0;
   Nanoseconds lag_ns_ = 0;
-  std::map<std::uint64_t, Observation> observations_;  // By entry number.
-  std::set<std::tuple<std::uint32_t, std::uint64_t, std::uint64_t, std::uint8_t>> applied_messages_;
+  std::map<std::uint64_t, Observation> observations_;                                         // By entry number.
+  std::map<std::tuple<std::uint32_t, std::uint64_t, std::uint64_t>, MessageState> messages_;  // By origin time and id.
 };
 
 }  // namespace flatlog
