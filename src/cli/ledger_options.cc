@@ -50,8 +50,8 @@ const char* explain_card_decline(ledger::ResultCode code) {
     case kStaleVersion:
       return "--version must be above the account's, which `flatlog ledger get-account` shows";
     case kIdConflict:
-      return "an earlier message with this id and origin time had other fields, or had --force and its reversal lacks "
-             "it";
+      return "an earlier message with this id and origin time had other fields or was approved only in part, or had "
+             "--force and its reversal lacks it";
     case kIdTooOld:
       return "the origin time is too long ago; `flatlog tail --results` shows whether an earlier attempt was applied";
     case kIdTooNew:

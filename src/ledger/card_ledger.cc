@@ -77,8 +77,8 @@ HoldResult CardLedger::get_hold(const Request& query) const {
 }
 
 OutcomeResult CardLedger::get_outcome(const Request& query) const {
-  if (is_too_old(query.origin_time_s)) return {.code = kIdTooOld};
   const RowAddress address = table_.find_row(make_outcome_key(query.origin_time_s, query.id));
+  if (is_too_old(query.origin_time_s, address)) return {.code = kIdTooOld};
   if (address == kNoRow) return {.code = kUnknownMessage};
   const auto outcome = table_.get_row<OutcomeRow>(address);
   return {.outcome_code = outcome.get_code(),

@@ -179,7 +179,9 @@ class CardLedger {
 
   [[nodiscard]] std::int64_t get_now_s() const { return now_ns_ / kSecond; }
   [[nodiscard]] IdWindow::Time get_time() const { return {get_now_s(), settings_.id_retention_s}; }
-  [[nodiscard]] bool is_too_old(std::int64_t origin_time_s) const {
+  // `address` is that of the message's outcome, or kNoRow. The deletion of another outcome does not hide this one.
+  [[nodiscard]] bool is_too_old(std::int64_t origin_time_s, RowAddress address) const {
+    if (address != kNoRow && version_ >= 4) return window_.is_before_start(origin_time_s);
     return window_.is_too_old(origin_time_s) || (version_ < 4 && window_.is_between_windows(origin_time_s, get_time()));
   }
   // No message is refused while at most half of the records are used.

@@ -25,6 +25,12 @@ bool replaces_outcome(const Request& request, const OutcomeRow& outcome) {
          outcome.get_code() != kOk;
 }
 
+// Whether `request` and the version 4 `outcome` disagree about `force`, in a way that changes the booked amount.
+bool has_force_conflict(const Request& request, const OutcomeRow& outcome) {
+  if (request.has_flag(kReverse)) return outcome.is_forced() && !request.has_flag(kForce);
+  return is_forced_post(request) && outcome.get_code() == kOk && outcome.get_applied_amount() != request.amount;
+}
+
 Amount subtract_saturated(Amount left, Amount right) { return left - std::min(left, right); }
 Amount add_saturated(Amount left, Amount right) { return left + std::min(right, ~left); }
 
@@ -91,9 +97,9 @@ void CardLedger::apply_message(const Request& request, Index index, ResultBuffer
 
 CardLedger::Decision CardLedger::apply_online_message(Message& message) {
   const Request& request = message.request;
-  if (is_too_old(request.origin_time_s)) return {.code = kIdTooOld};
   const CardKey key = make_outcome_key(request.origin_time_s, request.id);
   const RowAddress address = table_.find_row(key);
+  if (is_too_old(request.origin_time_s, address)) return {.code = kIdTooOld};
   const bool is_new = address == kNoRow;
   if (!is_new && !replaces_outcome(request, table_.get_row<OutcomeRow>(address))) return apply_repeat(message, address);
   // Only now, because the message may have been applied before the wall clocks stepped.
@@ -126,10 +132,14 @@ CardLedger::Decision CardLedger::apply_repeat(Message& message, RowAddress addre
   const Request& request = message.request;
   auto outcome = table_.get_row<OutcomeRow>(address);
   const bool is_version_4 = outcome.is_version_4();
-  const bool lacks_force =
-      is_version_4 && outcome.is_forced() && request.has_flag(kReverse) && !request.has_flag(kForce);
-  if (lacks_force || !outcome.has_fingerprint(
-                         compute_fingerprint(request, outcome.get_index(), is_version_4 ? fingerprint_key_ : 0))) {
+  // Also after a conflict, because the sender may then book the post in a batch, and a repeat must not replace this.
+  if (is_version_4 && is_forced_post(request) && !request.has_flag(kReverse)) {
+    outcome.set_version_4(/*is_forced=*/true);
+    table_.replace_outcome(address, outcome);
+  }
+  if ((is_version_4 && has_force_conflict(request, outcome)) ||
+      !outcome.has_fingerprint(
+          compute_fingerprint(request, outcome.get_index(), is_version_4 ? fingerprint_key_ : 0))) {
     return {.code = kIdConflict};
   }
   const ResultCode code = outcome.get_code();
@@ -138,7 +148,9 @@ CardLedger::Decision CardLedger::apply_repeat(Message& message, RowAddress addre
   if (!request.has_flag(kReverse)) {
     result.code = code;
     if (code != kOk) result.applied_amount = 0;
-  } else if (code != kReversed) {
+    return result;
+  }
+  if (code != kReversed) {
     const ResultCode undo_code = code == kOk ? undo_message(message, outcome) : kOk;
     if (undo_code != kOk) return {.code = undo_code};
     outcome.set_code(kReversed);

@@ -25,9 +25,10 @@ class IdWindow {
   [[nodiscard]] std::int64_t get_lag_s() const { return lag_s_; }
   void set_lag_s(std::int64_t lag_s) { lag_s_ = lag_s; }
 
+  [[nodiscard]] bool is_before_start(std::int64_t origin_time_s) const { return origin_time_s < start_s_; }
   // Once true, it stays so.
   [[nodiscard]] bool is_too_old(std::int64_t origin_time_s) const {
-    return origin_time_s < start_s_ || (range_count_ != 0 && is_forgotten(origin_time_s));
+    return is_before_start(origin_time_s) || (range_count_ != 0 && is_forgotten(origin_time_s));
   }
   // Log time's window reaches such an origin time later.
   [[nodiscard]] bool is_between_windows(std::int64_t origin_time_s, const Time& time) const {
@@ -39,7 +40,7 @@ class IdWindow {
   }
 
   [[nodiscard]] bool may_remove_outcome(std::int64_t origin_time_s, const Time& time) const {
-    return origin_time_s < start_s_ || is_too_new(origin_time_s, time) || is_between_windows(origin_time_s, time);
+    return is_before_start(origin_time_s) || is_too_new(origin_time_s, time) || is_between_windows(origin_time_s, time);
   }
   // Returns the log time at which may_remove_outcome can become true, or one in the past.
   [[nodiscard]] std::int64_t get_removal_time_s(std::int64_t origin_time_s, const Time& time) const {

@@ -232,7 +232,10 @@ class CardModel(LedgerModel):
         self.window.forget_time(origin_time_s)
         return True
 
-    def _is_origin_too_old(self, origin_time_s: int) -> bool:
+    def _is_origin_too_old(self, request: CardRequest) -> bool:
+        origin_time_s = request.origin_time_s
+        if self.version >= 4 and self._find_outcome(request):
+            return origin_time_s < self.window.start_s
         return self.window.is_too_old(origin_time_s) or (self.version == 3 and self.window.is_in_gap(origin_time_s))
 
     def _find_outcome(self, request: CardRequest) -> Outcome | None:
@@ -277,7 +280,7 @@ class CardModel(LedgerModel):
                 return Code.UNKNOWN_HOLD
             return struct.pack("<4xIQQ", hold.deadline_s, hold.remaining, hold.captured)
         if query.operation == CardOperation.GET_OUTCOME:
-            if self._is_origin_too_old(query.origin_time_s):
+            if self._is_origin_too_old(query):
                 return Code.ID_TOO_OLD
             if not (outcome := self._find_outcome(query)):
                 return Code.UNKNOWN_MESSAGE
@@ -306,7 +309,7 @@ class CardModel(LedgerModel):
         return Decision(Code.OK)
 
     def _apply_message(self, message: CardRequest, log_index: int) -> Decision:
-        if self._is_origin_too_old(message.origin_time_s):
+        if self._is_origin_too_old(message):
             return Decision(Code.ID_TOO_OLD)
         is_reversal = message.flags & Flag.REVERSE
         if outcome := self._find_outcome(message):
@@ -327,8 +330,12 @@ class CardModel(LedgerModel):
 
     def _repeat_message(self, message: CardRequest, outcome: Outcome) -> Decision:
         is_reversal = message.flags & Flag.REVERSE
+        outcome.had_forced_post |= is_forced_post(message) and not is_reversal
         needs_force = is_reversal and outcome.version >= 4 and outcome.had_forced_post
         if outcome.fingerprint != get_fingerprint(message) or (needs_force and not message.flags & Flag.FORCE):
+            return Decision(Code.ID_CONFLICT)
+        was_partial = outcome.decision.code == Code.OK and outcome.decision.applied_amount < message.amount
+        if outcome.version >= 4 and was_partial and is_forced_post(message) and not is_reversal:
             return Decision(Code.ID_CONFLICT)
         decision = self._reverse_message(message, outcome) if is_reversal else outcome.decision._replace(is_repeat=True)
         outcome.had_forced_post |= decision.original_index != 0 and is_forced_post(message)

@@ -116,7 +116,7 @@ class CardModel {
   }
 
   OutcomeResult get_outcome(const Request& request) {
-    if (is_too_old(request.origin_time_s)) return {.code = kIdTooOld};
+    if (is_too_old(request)) return {.code = kIdTooOld};
     const Outcome* outcome = find_outcome(request);
     return outcome != nullptr ? outcome->result : OutcomeResult{.code = kUnknownMessage};
   }
@@ -167,7 +167,9 @@ class CardModel {
   }
   [[nodiscard]] std::int64_t get_now_s() const { return time_ns_ / kSecond; }
   [[nodiscard]] std::size_t get_used_count() const { return timed_.size() + outcomes_.size() + deferred_.size(); }
-  [[nodiscard]] bool is_too_old(std::int64_t time_s) const {
+  bool is_too_old(const Request& request) {
+    const std::int64_t time_s = request.origin_time_s;
+    if (version >= 4 && find_outcome(request) != nullptr) return window_.is_before_start(time_s);
     return window_.is_too_old(time_s) || (version == 3 && window_.is_in_gap(time_s));
   }
   bool try_forget(const Outcome& outcome) {
@@ -279,14 +281,15 @@ class CardModel {
   }
 
   Result apply_online(const Request& request) {
-    if (is_too_old(request.origin_time_s)) return {.code = kIdTooOld};
+    if (is_too_old(request)) return {.code = kIdTooOld};
     Outcome* outcome = find_outcome(request);
     if (outcome != nullptr) {
       const bool is_replaceable =
           outcome->version >= 4 && !outcome->had_forced_post && outcome->result.outcome_code != kOk;
       if (!is_replaceable || !is_forced_post(request) || request.has_flag(kReverse)) {
         const Result result = apply_repeat(request, *outcome);
-        if (result.original_index != 0 && is_forced_post(request)) outcome->had_forced_post = true;
+        const bool is_declined_reversal = request.has_flag(kReverse) && result.code != kOk;
+        if (is_forced_post(request) && !is_declined_reversal) outcome->had_forced_post = true;
         return result;
       }
       ++rule_counts["replaced outcome"];
@@ -306,10 +309,16 @@ class CardModel {
     return result;
   }
 
-  Result apply_repeat(const Request& request, Outcome& outcome) {
+  static bool has_conflict(const Request& request, const Outcome& outcome) {
     Request original = outcome.request;
     std::tie(original.flags, original.timeout_s) = std::tie(request.flags, request.timeout_s);
-    if (original != request) return {.code = kIdConflict};
+    if (original != request) return true;
+    return outcome.version >= 4 && is_forced_post(request) && !request.has_flag(kReverse) &&
+           outcome.result.outcome_code == kOk && outcome.result.applied_amount < request.amount;
+  }
+
+  Result apply_repeat(const Request& request, Outcome& outcome) {
+    if (has_conflict(request, outcome)) return {.code = kIdConflict};
     const auto [found_code, code, reserved_bytes, amount, index] = outcome.result;
     if (!request.has_flag(kReverse)) {
       return {.code = code, .flags = kIsRepeat, .applied_amount = code == kOk ? amount : 0, .original_index = index};

@@ -16,6 +16,7 @@ class WindowModel {
   }
 
   [[nodiscard]] bool is_too_new(std::int64_t time_s) const { return time_s > now_s_ + lag_s + 60; }
+  [[nodiscard]] bool is_before_start(std::int64_t time_s) const { return time_s < start_s_; }
   [[nodiscard]] bool is_too_old(std::int64_t time_s) const { return time_s < start_s_ || is_forgotten(time_s); }
   [[nodiscard]] bool is_in_gap(std::int64_t time_s) const {
     return now_s_ + 60 < time_s && time_s < now_s_ + lag_s - 30 - retention_s_;

@@ -16,6 +16,6 @@ the records are used. No message is refused below that mark, and each entry dele
 
 **Cost.** 320 KB per table. During any long lag the table fills to half, which enlarges snapshots. Deferred outcomes do not count as used in `status`.
 
-**Remains.** If the table is over half full at any time before the true time reaches them, origin times of the error are refused as before.
+**Remains.** If the table is over half full at any time before they leave the window, origin times of the error are refused as before.
 
 **Tests.** `Version4Test.OriginTimeOfCorrectedClocksIsAcceptedLaterAndAppliesNothingTwice`, `DeferredOutcomesTakeNoSpaceFromNewMessages`, and `CardPropertyTest`.

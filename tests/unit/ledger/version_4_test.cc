@@ -112,6 +112,27 @@ TEST_F(Version4Test, DeferredOutcomesTakeNoSpaceFromNewMessages) {
   EXPECT_EQ(send_post(0).code, kIdTooOld);
 }
 
+TEST_F(Version4Test, DeletionOfADeferredOutcomeKeepsRecentMessagesOfItsSecondReversible) {
+  set_clocks(0, kHourS);
+  post_.origin_time_s += kHourS;
+  ASSERT_EQ(send_post(0).code, kOk);
+  set_clocks(10, 0);
+  set_clocks(kHourS, 0);
+  post_.id = {2};
+  ASSERT_EQ(send_post(0).code, kOk);
+  Request other_post = post_;
+  other_post.amount = 0;
+  ++other_post.origin_time_s;
+  for (other_post.id = {3}; other_post.id.low < 110; ++other_post.id.low) {
+    ASSERT_EQ(execute_command(other_post).code, kOk);
+  }
+  EXPECT_EQ(ledger_.get_outcome(post_.origin_time_s, post_.id).applied_amount, 100);
+  EXPECT_TRUE(send_post(0).has_flag(kIsRepeat));
+  EXPECT_EQ(send_post(kReverse).posted, -100);
+  post_.id = {1};
+  EXPECT_EQ(send_post(0).code, kIdTooOld) << "over half of the records are used, so its outcome is deleted";
+}
+
 TEST_F(Version4Test, ReversalIgnoresTheStatusOfTheCounterparty) {
   for (const AccountStatus status : {AccountStatus::kFrozen, AccountStatus::kClosed}) {
     ++post_.id.low;
@@ -152,6 +173,30 @@ TEST_F(Version4Test, UnforcedReversalsCreateNoFunds) {
     send_post(kReverse);
   }
   EXPECT_LE(ledger_.get_account(1).available, 2000);
+}
+
+TEST_F(Version4Test, ForcedPostIsNoRepeatOfAPartialApproval) {
+  ASSERT_EQ(send_post(kPartial).applied_amount, 100);
+  EXPECT_TRUE(send_post(kForce).has_flag(kIsRepeat)) << "the whole amount was approved";
+  post_.id = {2};
+  post_.amount = 5000;
+  ASSERT_EQ(send_post(kPartial).applied_amount, 900);
+  EXPECT_EQ(send_post(kForce).code, kIdConflict);
+  EXPECT_EQ(send_post(kPartial).applied_amount, 900);
+  EXPECT_EQ(send_post(kReverse | kForce).posted, -100);
+}
+
+TEST_F(Version4Test, ConflictOfAForcedPostIsFinal) {
+  for (const unsigned reversal_flags : {kReverse + 0, kReverse | kForce}) {
+    ++post_.id.low;
+    Request forced_post = post_;
+    forced_post.flags = kForce;
+    forced_post.amount = 500;
+    ASSERT_EQ(send_post(0).code, kOk);
+    ASSERT_EQ(execute_command(forced_post).code, kIdConflict);
+    EXPECT_EQ(send_post(reversal_flags).code, reversal_flags == kReverse ? kIdConflict : kOk);
+    EXPECT_EQ(execute_command(forced_post).code, kIdConflict);
+  }
 }
 
 TEST_F(Version4Test, ReversalOfAForcedPostNeedsForce) {
