@@ -3,7 +3,7 @@
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
-# Builds commit $1, and runs the tests of file $2 and the upgrade campaign with it.
+# Builds commit $1, and runs the test files of the other arguments and the upgrade campaign with it.
 test_upgrade_from() {
   local source_directory=build/release_$1
   git cat-file -e "$1" || skip_test "this checkout lacks commit $1; use a complete clone"
@@ -12,7 +12,7 @@ test_upgrade_from() {
   cmake -S "$source_directory" --preset release -DFLATLOG_BUILD_TESTS=OFF --log-level=WARNING > /dev/null
   nice -n 19 cmake --build "$source_directory/build/release" --target flatlog --parallel "$(get_job_count)"
 
-  FLATLOG_PREVIOUS_EXECUTABLE=$source_directory/build/release/flatlog /usr/bin/python3 -m pytest -q "$2"
+  FLATLOG_PREVIOUS_EXECUTABLE=$source_directory/build/release/flatlog /usr/bin/python3 -m pytest -q "${@:2}"
   # The second run uses TLS.
   /usr/bin/python3 tests/acceptance/campaign.py --previous-executable="$source_directory/build/release/flatlog" \
     --directory=build --runs=2 --fault-count=5 --rate=1000
@@ -20,5 +20,6 @@ test_upgrade_from() {
 
 install_test_packages
 build_preset release
-test_upgrade_from d7442e4885da537fcbb8be23997ac955469ce10e tests/acceptance/test_clearing_upgrade.py # 0.4.0
-test_upgrade_from 3ab0515c9883740c472c612be96d9f79090364ae tests/acceptance/test_mixed_versions.py   # 0.3.0
+test_upgrade_from d7442e4885da537fcbb8be23997ac955469ce10e tests/acceptance/test_clearing_upgrade.py \
+  tests/clients/test_event_upgrade.py # 0.4.0
+test_upgrade_from 3ab0515c9883740c472c612be96d9f79090364ae tests/acceptance/test_mixed_versions.py # 0.3.0

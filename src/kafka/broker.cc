@@ -109,6 +109,7 @@ void Broker::serve_connection(service::ServiceConnection& connection) {
     Writer response = answer_request(std::exchange(message, {}), client);
     connection.set_timeout(kWriteTimeoutNs);
     response.send_frame(connection);
+    if (client.closes_after_response) return;
     connection.set_timeout(kIdleTimeoutNs);
   }
 }

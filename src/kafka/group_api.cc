@@ -242,10 +242,13 @@ void GroupApi::answer_offset_commit(Exchange& exchange) {
 void GroupApi::answer_offset_fetch(Exchange& exchange) {
   const std::string_view group_id = exchange.request.read_string();
   const bool has_all_offsets = instances_.has_merged_all_peers();
-  // librdkafka repeats the request after kCoordinatorLoadInProgress, but passes kNotCoordinator to the application.
   ErrorCode error = kNone;
-  if (!instances_.is_primary())
-    error = instances_.list_instances().empty() ? kCoordinatorLoadInProgress : kNotCoordinator;
+  if (!instances_.is_primary()) {
+    // After kNotCoordinator, librdkafka never starts the partitions of an assign(). It repeats the request after
+    // kCoordinatorLoadInProgress, and looks up the coordinator after a disconnect. It uses a version above 1.
+    exchange.client.closes_after_response = exchange.version > 1;
+    error = exchange.version > 1 || instances_.list_instances().empty() ? kCoordinatorLoadInProgress : kNotCoordinator;
+  }
   const std::vector<CommittedOffset> offsets =
       error == kNone ? offsets_.list_offsets(group_id) : std::vector<CommittedOffset>();
   struct Partition {

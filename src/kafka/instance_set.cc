@@ -52,11 +52,6 @@ std::int32_t Instance::get_node_id() const {
   return static_cast<std::int32_t>(compute_checksum(view_bytes(address)) >> 33);
 }
 
-bool InstanceSet::Peer::has_one_way_link() const {
-  return !is_reachable && poll_time_ns > one_way_time_ns + kPeerTimeoutNs &&
-         read_monotonic_ns() - poll_time_ns < kPeerTimeoutNs;
-}
-
 InstanceSet::InstanceSet(const Address& address, std::span<const Address> peer_addresses, std::string stream_name,
                          const service::Transport& transport, events::EventStore& store, OffsetStore& offsets)
     : stream_name_(std::move(stream_name)),
@@ -92,9 +87,7 @@ void InstanceSet::detect_pause() {
 
 void InstanceSet::update_local_instance() {
   detect_pause();
-  // A peer that only this instance cannot reach sees both states, and so becomes the primary.
-  knows_peer_states_ =
-      std::ranges::all_of(peers_, [](const Peer& peer) { return peer.was_tried && !peer.has_one_way_link(); });
+  knows_peer_states_ = std::ranges::all_of(peers_, &Peer::was_tried);
   local_.has_started = knows_peer_states_ && store_.get_status().has_started;
   if (!local_.has_started || !store_.is_current() || offsets_.get_write_duration_ns() > kPeerTimeoutNs) {
     local_.current_since_ns = 0;
@@ -178,10 +171,13 @@ void InstanceSet::answer_poll(Reader& request, Writer& response,
   if (peer != peers_.end()) {
     peer->acknowledged_sequence = sequence;
     if (!is_first_poll) {
-      const Nanoseconds now_ns = read_monotonic_ns();
-      if (peer->is_reachable || now_ns - peer->poll_time_ns >= kPeerTimeoutNs) peer->one_way_time_ns = now_ns;
-      peer->poll_time_ns = now_ns;
       peer->has_polled = true;
+      // A peer behind a one-way link accepts commits unless this instance ranks first. Its current_since_ns only rises.
+      // This instance keeps its role, since consumers may be unable to reach that peer too.
+      const Nanoseconds peer_since_ns = peer->instance.current_since_ns;
+      const bool ranks_first =
+          local_.current_since_ns != 0 && (peer_since_ns == 0 || local_.current_since_ns < peer_since_ns);
+      if (!peer->is_reachable && !ranks_first) peer->was_merged = false;
     }
   }
   peer_condition_.notify_all();

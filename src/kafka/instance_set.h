@@ -32,15 +32,15 @@ class InstanceSet {
   InstanceSet& operator=(const InstanceSet&) = delete;
 
   // Returns the reachable instances. The first is the primary, which leads all partitions and coordinates all groups:
-  // the one that has been current for longest. Empty until each peer has been tried once, and while a peer runs that
-  // this instance cannot poll.
+  // the one that has been current for longest. Empty until each peer has been tried once.
   [[nodiscard]] std::vector<Instance> list_instances();
   // Returns nullopt unless this instance is the primary. The value changes whenever it has not been in between.
   [[nodiscard]] std::optional<std::uint64_t> find_primary_epoch();
   [[nodiscard]] bool is_primary() { return find_primary_epoch().has_value(); }
   // Gives up the primary's role if a current peer retains `offset` of `partition`, and returns whether one does.
   bool hand_over_to_retaining_peer(events::PartitionIndex partition, events::Offset offset);
-  // Whether it has merged the offsets of every peer since its start. Until then, a peer may have any commit.
+  // Whether it has merged the offsets of every peer since its start, and since that peer may have been the primary
+  // behind a one-way link. Until then, a peer may have any commit.
   [[nodiscard]] bool has_merged_all_peers();
   // Includes those that answer, but have not stored a commit in time.
   [[nodiscard]] std::size_t count_unreachable_peers() const;
@@ -60,14 +60,9 @@ class InstanceSet {
     bool has_polled = false;  // Since the last failed attempt to reach it.
     bool has_other_history = false;
     Nanoseconds request_time_ns = 0;  // Of the last dial or poll to it.
-    Nanoseconds poll_time_ns = 0;     // Of its last poll that followed an answer.
-    Nanoseconds one_way_time_ns = 0;  // Since which such polls have been arriving while it was unreachable.
     std::uint64_t acknowledged_sequence = 0;
     std::uint64_t overdue_sequence = 0;
     std::jthread thread;
-
-    // Whether its polls have been arriving for kPeerTimeoutNs while it was unreachable.
-    [[nodiscard]] bool has_one_way_link() const;
   };
 
   // Precondition for these three: mutex_ is locked.

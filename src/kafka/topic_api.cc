@@ -256,6 +256,8 @@ void TopicApi::write_partition(PartitionFetch& fetch, Exchange& exchange) {
     // Clients detect the end by an offset that equals the high watermark.
     range.end_offset = std::max(range.end_offset,
                                 std::min(fetch.next_offset, events::get_offset_after(store_.get_status().last.index)));
+    // An instance that is not current may lack events.
+    if (range.end_offset == fetch.next_offset && options_.follows_log && !store_.is_current()) ++range.end_offset;
   }
   response.write_error(fetch.error);
   response.write_int64(static_cast<std::int64_t>(range.end_offset));  // High watermark.

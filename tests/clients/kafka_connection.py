@@ -34,9 +34,9 @@ class KafkaConnection:
     def send_request(self, request):
         return request.RESPONSE_TYPE.decode(self.send_message(request.API_KEY, request.API_VERSION, request.encode()))
 
-    def poll_peer(self, node_id):
+    def poll_peer(self, node_id, is_first_poll=True):
         """Returns the instance's node id, and whether it takes the sender for its peer `node_id`."""
-        response = self.send_message(POLL_PEER_API_KEY, 0, struct.pack(">iqb", node_id, 0, 1))
+        response = self.send_message(POLL_PEER_API_KEY, 0, struct.pack(">iqb", node_id, 0, is_first_poll))
         return struct.unpack_from(">i?", response, 2 + struct.unpack_from(">h", response)[0])
 
     def check_access(self):

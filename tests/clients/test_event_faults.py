@@ -1,5 +1,6 @@
 """An event server that is behind, cut off, paused or stalled skips no event and claims no absence."""
 
+import contextlib
 import resource
 import signal
 import ssl
@@ -92,6 +93,21 @@ def test_member_cannot_commit_after_a_peer_has_taken_over(instances):
     assert KafkaConnection(primary).commit_offset("group", 7, member) == KafkaError.UNKNOWN_MEMBER_ID
 
 
+def test_consumer_that_knows_the_former_primary_starts_at_its_committed_offset(instances):
+    primary, standby = instances
+    offset = [record for record in read_records(primary) if record.partition == 0][5].offset
+    consumer = create_consumer([primary, standby], "group")
+    consumer.commit(offsets=[TopicPartition(TOPIC, 0, offset)], asynchronous=False)
+    primary.process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: standby.get_metrics()["events_is_primary"])
+    primary.process.send_signal(signal.SIGCONT)
+    wait_for_role(standby, primary)
+    consumer.assign([TopicPartition(TOPIC, 0)])
+    message = consumer.poll(TIMEOUT_S)
+    assert (message.error(), message.offset()) == (None, offset)
+    consumer.close()
+
+
 def test_peer_that_returns_moves_no_group(instances):
     primary, standby = instances
     member = KafkaConnection(primary).join_group("group")
@@ -100,6 +116,23 @@ def test_peer_that_returns_moves_no_group(instances):
     start_with_peer(standby, primary)
     wait_for_role(primary, standby)
     assert KafkaConnection(primary).commit_offset("group", 7, member) == 0
+
+
+@pytest.mark.parametrize("is_peer_primary", [False, True])
+def test_instance_serves_while_it_cannot_reach_a_peer_that_polls_it(instances, is_peer_primary):
+    instance, peer = instances[::-1] if is_peer_primary else instances
+    assert KafkaConnection(instances[0]).commit_offset("known", 7) == 0
+    peer_id = KafkaConnection(peer).poll_peer(0)[0]
+    peer.kill()
+    wait_until(lambda: instance.get_metrics()["events_unreachable_peers"])
+    connection = KafkaConnection(instance)
+    deadline_s = time.monotonic() + 4  # Above the timeout of a poll.
+    while time.monotonic() < deadline_s:
+        assert connection.poll_peer(peer_id, is_first_poll=False)[1]
+        time.sleep(0.1)
+    assert connection.fetch_records(0) == (0, True)
+    assert connection.fetch_offset("known") == (0, 7)
+    assert connection.fetch_offset("new") == (KafkaError.COORDINATOR_LOAD_IN_PROGRESS if is_peer_primary else 0, -1)
 
 
 def test_peer_connects_at_the_connection_limit(instances):
@@ -152,6 +185,24 @@ def test_instance_that_is_behind_claims_no_end_and_orders_no_reset(start_cluster
         record.offset for record in read_records(instance, {0: 0}) if record.timestamp_ms >= time_ms)
     assert connection.list_offset(time_ms + 10**9) == (0, -1)
     assert connection.commit_offset("group", 10_000) == 0
+
+
+def test_fetch_reports_no_end_until_the_instance_is_current(start_cluster, create_instance):
+    cluster = start_cluster()
+    stored_index = execute_commands(cluster, make_deposits(1))
+    instance = create_instance(cluster).start().wait_for_index(stored_index)
+    [record] = read_records(instance)
+    instance.stop()
+    last_index = execute_commands(cluster, make_deposits(1))
+    cluster.kill_nodes()
+    consumer = create_consumer([instance.start().wait_for_index(stored_index)], enable_partition_eof=True)
+    consumer.assign([TopicPartition(TOPIC, record.partition, record.offset)])
+    assert consumer.poll(TIMEOUT_S).offset() == record.offset
+    assert consumer.poll(1) is None
+    cluster.start_stopped_nodes()
+    assert consumer.poll(TIMEOUT_S).offset() == 1000 * last_index
+    assert consumer.poll(TIMEOUT_S).error().code() == KafkaError._PARTITION_EOF
+    consumer.close()
 
 
 def test_new_peer_has_a_gap_only_where_no_instance_has_the_events(start_cluster, create_instance):
@@ -268,6 +319,35 @@ def test_certificate_cannot_move_another_group_by_joining_it(start_cluster, crea
     other = connect_with_certificate(instance, "other")
     other.commit_offset("group", 9000, other.join_group("group"))
     assert other.fetch_offset("group") == (0, 7)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new connection does not know the buffered records")
+def test_gap_after_a_reconnect_makes_kafka_python_discard_no_records(start_cluster, create_instance):
+    cluster = start_cluster()
+    first_index = execute_commands(cluster, make_deposits(1))
+    last_index = execute_commands(cluster, make_deposits(1) * 100)
+    instance = create_instance(cluster).start("--from", first_index + 1).wait_for_index(last_index)
+    records = read_records(instance)
+    intact, failing = (kafka.TopicPartition(TOPIC, (records[0].partition + step) % PARTITION_COUNT) for step in (0, 1))
+    consumer = kafka.KafkaConsumer(bootstrap_servers=instance.address, auto_offset_reset="earliest")
+    consumer.assign([intact])
+    offsets = [record.offset for record in wait_until(lambda: consumer.poll(100, max_records=1))[intact]]
+    instance.stop()
+    wait_until_current(instance.start().wait_for_index(last_index))
+    consumer.assign([intact, failing])
+    consumer.seek(failing, 0)
+
+    def prefetch_records():
+        consumer._fetcher.send_fetches()  # As each poll does after it has returned records.
+        consumer._client.poll(timeout_ms=20)
+        return consumer._fetcher._completed_fetches
+
+    wait_until(prefetch_records)
+    while consumer.position(intact) <= records[-1].offset:
+        with contextlib.suppress(kafka.errors.PolicyViolationError):
+            offsets.extend(record.offset for record in consumer.poll(100).get(intact, []))
+    consumer.close()
+    assert offsets == [record.offset for record in records]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="two instances have no quorum")
