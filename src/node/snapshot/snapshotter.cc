@@ -107,6 +107,18 @@ void Snapshotter::load_snapshot() {
   snapshot_time_ns_ = replica_.clock.get_monotonic_ns();
 }
 
+bool Snapshotter::is_only_member() const {
+  return replica_.published.leader_notice.load().membership.member_count == 1 && !is_observer_;
+}
+
+void Snapshotter::verify_newest_snapshot() {
+  try {
+    if (const auto reader = replica_.storage.get_snapshot_store().open_newest()) reader->verify_remainder();
+  } catch (const SnapshotUnreadable& error) {
+    log_message(LogLevel::kWarning, "replica {} replaces its newest snapshot: {}", replica_.id, error.what());
+  }
+}
+
 bool Snapshotter::is_snapshot_due() const {
   const SourceProgress progress = source_.get_progress();
   const bool is_caught_up = progress.backlog_count == 0;
@@ -125,9 +137,7 @@ bool Snapshotter::is_snapshot_due() const {
     return true;
   }
   const std::uint64_t early_bytes = schedule_.get_early_threshold_bytes(capacity_bytes);
-  // A replica without peers can replace a corrupt snapshot only by the older one and the log after that.
-  const bool is_only_member = replica_.published.leader_notice.load().membership.member_count == 1 && !is_observer_;
-  const std::uint64_t threshold_bytes = is_only_member ? early_bytes : schedule_.get_threshold_bytes(capacity_bytes);
+  const std::uint64_t threshold_bytes = is_only_member() ? early_bytes : schedule_.get_threshold_bytes(capacity_bytes);
   return statistics.free_bytes + threshold_bytes < capacity_bytes &&
          progress.applied_bytes > covered_bytes_ + (is_caught_up ? 0 : early_bytes);
 }
@@ -138,11 +148,14 @@ void Snapshotter::save_snapshot() {
   if (replica_.storage.get_snapshot_store().get_newest_info().last_id.index > snapshot_index_) return;
   needs_retry_ = false;
   retry_time_ns_ = 0;
-  const std::uint64_t corrupt_read_count = replica_.storage.get_statistics().corrupt_read_count;
-  if (snapshot_index_ >= source_.get_progress().applied_index && corrupt_read_count == repaired_read_count_) {
+  const StorageStatistics& statistics = replica_.storage.get_statistics();
+  if (snapshot_index_ >= source_.get_progress().applied_index &&
+      statistics.corrupt_read_count == repaired_read_count_) {
     attempted_index_ = snapshot_index_;
     return;
   }
+  if (is_only_member()) verify_newest_snapshot();
+  const std::uint64_t corrupt_read_count = statistics.corrupt_read_count;
   const Nanoseconds start_time_ns = replica_.clock.get_monotonic_ns();
   try {
     if (write_snapshot()) repaired_read_count_ = corrupt_read_count;

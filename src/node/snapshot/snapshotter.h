@@ -76,6 +76,10 @@ class Snapshotter final : public Task {
   [[nodiscard]] bool is_snapshot_requested() const {
     return needs_retry_ || source_.get_progress().requested_index > attempted_index_;
   }
+  // A replica without peers can replace a corrupt snapshot only by the older one and the log after that.
+  [[nodiscard]] bool is_only_member() const;
+  // After a failed read, the store's next writer keeps the older snapshot.
+  void verify_newest_snapshot();
   [[nodiscard]] bool is_snapshot_due() const;
   void save_snapshot();
   void postpone_retry(Nanoseconds start_time_ns);

@@ -1,4 +1,4 @@
-// Files that lose their paths while a slow save runs.
+// Files that lose their paths or are corrupt while a slow save runs.
 #include "simulation/scenarios/scenario.h"
 
 namespace flatlog {
@@ -45,6 +45,33 @@ TEST_F(FilesDuringSaveScenario, RenameIsReportedAndEndsWhenItIsUndone) {
   advance_time(1200 * kMillisecond);
   EXPECT_EQ(get_node(1).get_details().has_deleted_file, 0);
   commit_commands(1);
+}
+
+class CorruptSnapshotScenario : public Scenario {};
+
+TEST_F(CorruptSnapshotScenario, SaveOfTheOnlyMemberKeepsTheLastIntactSnapshot) {
+  ClusterOptions options{.replica_count = 1};
+  options.config.snapshot_bytes_per_s = 16 * kKibibyte;
+  options.config.state_machine_options = {{"capacity", 1}, {"snapshot_padding_bytes", 160 * kKibibyte}};
+  start_cluster(options);
+  const auto run_save = [&](Nanoseconds duration_ns) {
+    commit_commands(1);
+    EXPECT_TRUE(send_request(1, RequestType::kCheckpoint, view_bytes(CheckpointRequest{1})).is_ok());
+    advance_time(duration_ns);
+    return get_status(1).snapshot_index;
+  };
+  const Index intact_index = run_save(15 * kSecond);
+  ASSERT_GT(intact_index, 0);
+  SimulatedDisk& disk = get_node(1).get_disk();
+  const char* corrupt_name = disk.copy_image().at("snapshot-0").empty() ? "snapshot-0" : "snapshot-1";
+  ASSERT_GT(run_save(15 * kSecond), intact_index);
+  disk.flip_bit(corrupt_name, kDiskBufferAlignment);
+  run_save(kSecond);
+  ASSERT_EQ(get_status(1).is_saving_snapshot, 1);
+  crash_nodes({1});
+  start_nodes({1});
+  converge_cluster();
+  EXPECT_EQ(get_status(1).snapshot_index, intact_index);
 }
 
 }  // namespace
