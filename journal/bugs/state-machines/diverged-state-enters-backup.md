@@ -41,4 +41,8 @@ a comparison was not measured.
   Waiting for the next periodic comparison could take an hour, and refusing would end backups at a site that reaches only observers.
 - A last survivor has nothing to compare with.
 
+**At the peak.** `peak.toml` for 62 s after 5 s of warmup, which spans the shortest interval between checks, on `emulated` storage (not durable). 0.4.0 and 99ecb28a alternated on a 32-core virtual machine
+whose CPUs waited 0.7 to 20 s per round for the host. p50 was 104, 103 and 102 µs against 103, 107 and 98, and p99.99 490, 1,163 and 326 µs against 778, 1,327 and 281. The tail followed that wait, so the runs
+show no cost but cannot exclude one. `card-day.toml` for 5 s gave a p50 of 115, 111 and 112 µs against 118, 116 and 97. Every run was verified, with no miss, and no allocation or page fault on a hot thread.
+
 **Tests.** tests/simulation/scenarios/state_check_test.cc.
