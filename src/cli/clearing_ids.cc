@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <bit>
 #include <utility>
 
 #include "base/bytes.h"
@@ -26,15 +27,23 @@ bool starts_with_combining_mark(std::string_view text) {
   return bytes >= "\xCC\x80" && bytes <= "\xCD\xAF" && bytes.size() == 2 && (bytes[1] & 0xC0) == 0x80;
 }
 
-// For the first byte of `text`.
 std::uint8_t get_encoding_flags(std::string_view text) {
   constexpr std::uint8_t kNonAscii = 1;
   constexpr std::uint8_t kDecomposed = 2;
   constexpr std::uint8_t kNotUtf8 = 4;
-  if ((text.front() & 0x80) == 0) return 0;
-  if (starts_with_combining_mark(text)) return kDecomposed;
-  const bool is_lead_byte = (text.front() & 0x40) != 0;
-  return is_lead_byte && (text.size() == 1 || (text[1] & 0xC0) != 0x80) ? kNotUtf8 : kNonAscii;
+  std::uint8_t flags = 0;
+  int continuation_count = 0;  // Of the bytes that the current UTF-8 sequence still needs.
+  for (std::string_view rest = text; !rest.empty(); rest.remove_prefix(1)) {
+    const int leading_one_count = std::countl_one(static_cast<std::uint8_t>(rest.front()));
+    if ((leading_one_count == 1) != (continuation_count != 0)) return kNotUtf8;
+    if (leading_one_count == 1) {
+      --continuation_count;
+    } else if (leading_one_count > 1) {
+      continuation_count = leading_one_count - 1;
+      flags |= starts_with_combining_mark(rest) ? kDecomposed : kNonAscii;
+    }
+  }
+  return continuation_count == 0 ? flags : kNotUtf8;
 }
 
 std::uint64_t hash_string(std::string_view text) {
@@ -55,12 +64,10 @@ TextChecksums hash_text(std::string_view text, std::string& buffer) {
   const std::uint64_t ascii_checksum = hash_string(buffer);
   if (buffer.size() == text.size()) return {ascii_checksum, ascii_checksum};
   buffer.clear();
-  std::uint8_t encoding_flags = 0;
   for (std::string_view rest = text; !rest.empty(); rest.remove_prefix(1)) {
-    encoding_flags |= get_encoding_flags(rest);
     if (!rest.starts_with("\r\n")) buffer += rest.front() == '\r' ? '\n' : rest.front();
   }
-  return {hash_string(buffer), ascii_checksum, encoding_flags};
+  return {hash_string(buffer), ascii_checksum, get_encoding_flags(text)};
 }
 
 ClearingHasher::ClearingHasher(std::string batch_name) : batch_name_(std::move(batch_name)) {

@@ -123,6 +123,15 @@ def test_copy_in_another_encoding_is_refused_under_another_name(open_ledger):
     assert get_posted(ledger) == [-15, 15, 0]
 
 
+@pytest.mark.parametrize("reference", ["McDonald’s", "€ 5", "£5", "a\u00a0b"])
+def test_legacy_copy_with_only_symbols_is_refused_under_another_name(open_ledger, reference):
+    cluster, ledger = open_ledger()
+    text = HEADER.strip() + f",reference\n1,2,5,840,{reference}\n"
+    assert load_bytes(cluster.config_path, text.encode()).returncode == 0
+    assert "in another encoding" in load_bytes(cluster.config_path, text.encode("cp1252"), name="tuesday").stderr
+    assert get_posted(ledger) == [-5, 5, 0]
+
+
 def test_concurrent_loads_book_one_file_for_a_name_and_one_name_for_a_file(open_ledger, tmp_path):
     cluster, ledger = open_ledger()
     loads = [*((f"1,2,{100 + number},840\n", "one") for number in range(4)),
