@@ -283,13 +283,14 @@ class Checker:
     def check_message_ids(self) -> Violations:
         """Uses no model: a card hold or post takes effect at one index at most, and never after its reversal.
 
-        The exception is the first forced post of an id, which may follow a reversal, even one whose reply was lost.
+        The exceptions are the first forced post of an id after another kind of reversal, even one whose reply was lost,
+        and then that post's forced reversal.
         """
         commands = {entry.log_index: (entry.payload, b"") for entry, _ in self.get_commands()}
         commands |= {reply.log_index: (attempt.payload, reply.payload) for attempt, reply in self.acknowledged
                      if attempt.request_type == RequestType.COMMAND}
-        reversed_keys: set[tuple[int, int, int]] = set()
-        forced_keys: set[tuple[int, int, int]] = set()
+        forced_keys: set[tuple[int, int, int]] = set()  # A forced post, or its reversal, has had a final result.
+        exemptions: dict[tuple[int, int, int], set[int]] = defaultdict(set)  # Values of a forced post's flag `reverse`.
         indexes: dict[tuple[int, int, int], dict[int, int]] = defaultdict(dict)  # By message and flag `reverse`.
         for index, (payload, result) in sorted(commands.items()):
             message = decode_card_request(payload)
@@ -299,18 +300,22 @@ class Checker:
             is_reversal = message.flags & Flag.REVERSE
             is_lost, original_index = not result, len(result) == CARD_RESULT.size and CARD_RESULT.unpack(result)[-1]
             is_applied = not is_lost and result[0] == Code.OK and not result[1] & IS_REPEAT
-            if is_reversal and (is_applied or is_lost):
-                reversed_keys.add(key)
-            is_recorded = not is_reversal and (is_applied or is_lost or original_index == index)
-            if is_forced_post(message) and is_recorded and key in reversed_keys and key not in forced_keys:
-                indexes.pop(key, None)
-            if is_forced_post(message) and (is_applied or original_index):
-                forced_keys.add(key)
+            is_forced = is_forced_post(message)
+            is_exempt = is_forced and is_reversal in exemptions[key]
             if is_applied:
                 earlier = indexes[key]
-                if Flag.REVERSE in earlier or is_reversal in earlier:
+                if not is_exempt and (Flag.REVERSE in earlier or is_reversal in earlier):
                     yield "id_applied_twice", f"the message at index={index} follows indexes {list(earlier.values())}"
                 earlier[is_reversal] = index
+                exemptions[key].clear()
+            if is_reversal and not is_forced and (is_applied or is_lost) and key not in forced_keys:
+                exemptions[key].add(0)
+            if is_exempt and not is_reversal and (is_applied or is_lost or original_index == index):
+                exemptions[key].add(Flag.REVERSE)
+            is_conflict = not is_lost and result[0] == Code.ID_CONFLICT and not is_reversal
+            if is_forced and (is_applied or original_index or is_conflict):
+                forced_keys.add(key)
+                exemptions[key].discard(0)
 
     def check_log_time(self) -> Violations:
         """A command's timestamp is taken between its first attempt and its reply, which bounds the clocks' offset."""

@@ -127,6 +127,20 @@ def test_first_forced_post_may_follow_a_reversal(history_path: Path, trigger: st
     assert list(checker.check_message_ids()) == []
 
 
+@pytest.mark.parametrize("last_flags", [0, Flag.FORCE, Flag.REVERSE])
+@pytest.mark.parametrize("code", [Code.OK, Code.UNKNOWN_ACCOUNT, Code.ID_CONFLICT])
+def test_only_its_reversal_may_follow_the_first_forced_post(history_path: Path, code: Code, last_flags: int) -> None:
+    history = load_history(history_path)
+    apply_posts(history, 0, Flag.REVERSE, Flag.FORCE, last_flags)
+    forced_post = find_card_commands(history)[2]
+    assert forced_post.reply
+    original_index = 0 if code == Code.ID_CONFLICT else forced_post.reply.log_index
+    forced_post.reply = forced_post.reply._replace(payload=CARD_RESULT.pack(code, *[0] * 6, original_index))
+    checker = Checker(history)
+    assert list(checker.merge_streams()) == []
+    assert {rule for rule, _ in checker.check_message_ids()} == {"id_applied_twice"}
+
+
 def test_unchanged_history_is_valid_and_fills_the_card_table(history_path: Path) -> None:
     checker = Checker(load_history(history_path))
     assert list(checker.find_violations()) == []

@@ -104,18 +104,21 @@ void CardChecker::check_single_application(Index index, Bytes command, Bytes res
   const card::Request request = card::decode_request(command).value_or(card::Request{});
   if (!is_message(request.operation)) return;
   const card::Result decoded = card::decode_result(result).value();
-  if (decoded.code != kOk && decoded.original_index == 0) return;
+  const bool is_reversal = request.has_flag(card::kReverse);
+  const bool is_conflict = decoded.code == kIdConflict && !is_reversal;
+  if (decoded.code != kOk && decoded.original_index == 0 && !is_conflict) return;
   const std::uint32_t origin_time_s = request.has_flag(card::kBatch) ? 0 : request.origin_time_s;
   MessageState& state = messages_[{origin_time_s, request.id.low, request.id.high}];
-  const bool is_reversal = request.has_flag(card::kReverse);
   const bool is_repeat = decoded.has_flag(card::kIsRepeat);
   const bool is_forced_post = request.operation == card::Operation::kPost && request.has_flag(card::kForce);
-  // Only the first forced post of an id may follow its reversal.
-  if (is_forced_post && !is_reversal && !is_repeat && state.is_reversed && !state.had_forced_post) state = {};
+  // Only the first forced post of an id may follow its reversal, and only its forced reversal may follow that.
+  if (is_forced_post && !is_reversal && !is_repeat && !is_conflict && state.is_reversed && !state.had_forced_post) {
+    state = {.is_applied = decoded.code != kOk, .is_replaced = true};
+  }
   state.had_forced_post |= is_forced_post;
   if (decoded.code != kOk || is_repeat) return;
-  require_property(!state.is_reversed && (is_reversal || !state.is_applied), "card message applied twice: index={}",
-                   index);
+  require_property(!state.is_reversed && (is_reversal || !state.is_applied) && (is_forced_post || !state.is_replaced),
+                   "card message applied twice: index={}", index);
   (is_reversal ? state.is_reversed : state.is_applied) = true;
 }
 

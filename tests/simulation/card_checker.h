@@ -37,8 +37,9 @@ class CardChecker {
   };
 
   struct MessageState {
-    bool is_applied = false;
+    bool is_applied = false;  // Also after a declined replacement.
     bool is_reversed = false;
+    bool is_replaced = false;
     bool had_forced_post = false;
   };
 
