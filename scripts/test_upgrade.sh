@@ -21,5 +21,5 @@ test_upgrade_from() {
 install_test_packages
 build_preset release
 test_upgrade_from d7442e4885da537fcbb8be23997ac955469ce10e tests/acceptance/test_clearing_upgrade.py \
-  tests/clients/test_event_upgrade.py # 0.4.0
+  tests/acceptance/test_state_upgrade.py tests/clients/test_event_upgrade.py # 0.4.0
 test_upgrade_from 3ab0515c9883740c472c612be96d9f79090364ae tests/acceptance/test_mixed_versions.py # 0.3.0

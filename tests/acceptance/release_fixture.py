@@ -64,15 +64,15 @@ def run_json_command(cluster: LocalCluster, *arguments: str) -> list[Any]:
 
 
 def execute_request(
-    cluster: LocalCluster, request_type: int, payload: bytes, session_id: int = 0, sequence: int = 0
+    cluster: LocalCluster, request_type: int, payload: bytes, session_id: int = 0, sequence: int = 0, mark: int = 1
 ) -> Reply:
-    """Sends one attempt to the leader. A command's mark is 1, so that the session keeps every result."""
+    """Sends one attempt to the leader. With the default `mark`, the session keeps every result."""
     leader_id = cluster.wait_for_leader().node_id
 
     async def exchange_frames() -> Reply:
         reader, writer = await cluster.file.open_channel(leader_id, Channel.CLIENT)
         try:
-            writer.write(encode_request(request_type, session_id, sequence, min(sequence, 1), payload))
+            writer.write(encode_request(request_type, session_id, sequence, min(sequence, mark), payload))
             return decode_reply(await asyncio.wait_for(read_frame(reader), TIMEOUT_S))
         finally:
             writer.transport.abort()

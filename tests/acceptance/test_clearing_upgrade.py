@@ -57,6 +57,13 @@ def test_file_that_was_loaded_without_a_name_is_refused_with_one(cluster):
     assert get_credit(cluster) == sum(range(10))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.4.0 recorded no content apart from the batch name")
+def test_file_that_was_loaded_with_a_name_is_not_booked_again_under_another(cluster):
+    load_rows(cluster, PREVIOUS_EXECUTABLE, range(10), "--batch-name=monday").check_returncode()
+    load_rows(cluster, EXECUTABLE, range(10), "--batch-name=tuesday")
+    assert get_credit(cluster) == sum(range(10))
+
+
 def test_name_of_two_files_continues_both_and_accepts_no_third(cluster):
     for amounts in (range(10), [100]):
         assert load_rows(cluster, PREVIOUS_EXECUTABLE, amounts, "--batch-name=retry").returncode == 0
