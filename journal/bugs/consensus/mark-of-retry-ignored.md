@@ -15,6 +15,7 @@ The first version applied commands twice in the simulator's random runs: a run o
 **Cost.** Such a retry waits for a commit, and gets `busy` while the log is full.
 
 **Remains.** An independent model tester showed that an unheard member which returns as 0.4 has another state checksum until the session's next command or its end. If it saves a snapshot and is upgraded
-within that time, the next state comparison declares it diverged, and it needs a rebuild. Logging every mark again when a member's feature level rises would fix that, and is not built.
+within that time, the next state comparison declares it diverged, and it needs a rebuild. Logging every mark again when a member's feature level rises would miss a comparison that ran while the member was down for its upgrade, which it
+repeats when it catches up. Counting unheard members as old would bring the wrong answer back. `tests/acceptance/test_state_upgrade.py` has the expected failure.
 
 **Tests.** `SessionScenario.MarkOfARetrySurvivesAFailover`, `UncommittedMarkGivesNoFinalReply` and `RetryWhoseMarkPassesOnlyAppliedNumbersWaitsForNoCommit`.

@@ -40,6 +40,8 @@ a comparison was not measured.
 - An observer that is pinned, or that no follower can replace, serves an unconfirmed snapshot (`KnownIssuePinnedObserverServesNoUnconfirmedSnapshot`).
   Waiting for the next periodic comparison could take an hour, and refusing would end backups at a site that reaches only observers.
 - A last survivor has nothing to compare with.
+- Without a majority no state record commits, so a download waits 20 election timeouts. With `election_timeout_ms = 500`, a follower that needed a snapshot and
+  completed the majority let the first command commit after 10.1 s instead of 0.1 s, and `recover` from one voter and an observer took 10.7 s instead of 1.5 s.
 
 **At the peak.** `peak.toml` for 62 s after 5 s of warmup, which spans the shortest interval between checks, on `emulated` storage (not durable). 0.4.0 and 99ecb28a alternated on a 32-core virtual machine
 whose CPUs waited 0.7 to 20 s per round for the host. p50 was 104, 103 and 102 µs against 103, 107 and 98, and p99.99 490, 1,163 and 326 µs against 778, 1,327 and 281. The tail followed that wait, so the runs

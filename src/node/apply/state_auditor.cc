@@ -37,7 +37,7 @@ void StateAuditor::run_timers(Index applied_index, bool has_log_space) {
   const StateChecksum checksum = source_->get_state_checksum();
   const ResultProbe own_probe{checksum.index, checksum.checksum};
   compare_checksum(own_probe);
-  update_wait(applied_index);
+  update_wait(applied_index, own_probe.index);
   raft_.report_state({own_probe, wait_.applied_index});
   if (raft_.can_serve() && has_log_space && raft_.has_quorum_log_space() &&
       raft_.has_room_for(sizeof(CheckpointRequest))) {
@@ -64,7 +64,7 @@ void StateAuditor::compare_checksum(const ResultProbe& own_probe) {
 }
 
 // A snapshot and the log after it lead to this node's later states, so a confirmed state confirms earlier snapshots.
-void StateAuditor::update_wait(Index applied_index) {
+void StateAuditor::update_wait(Index applied_index, Index checksum_index) {
   StateCheckState& shared = replica_.tasks.state_check;
   const Nanoseconds now_ns = raft_.get_running_time_ns();
   const Nanoseconds timeout_ns = kDownloadTimeoutFactor * replica_.config.election_timeout_ns;
@@ -74,8 +74,10 @@ void StateAuditor::update_wait(Index applied_index) {
     wait_.request_ns = now_ns;
   }
   if (wait_.snapshot_index <= confirmed_index_ || now_ns - wait_.request_ns > timeout_ns) wait_ = {};
-  if (source_->is_computing_checksum()) wait_.checksum_duration_ns = now_ns - wait_.start_ns;
   const bool has_timed_out = now_ns - wait_.start_ns > timeout_ns + (2 * wait_.checksum_duration_ns);
+  // Only the first checksum extends the wait, or repeated checkpoints would extend it without a bound.
+  if (!has_timed_out && checksum_index <= wait_.applied_index && source_->is_computing_checksum())
+    wait_.checksum_duration_ns = now_ns - wait_.start_ns;
   if (raft_.get_leader_id() != 0) leader_time_ns_ = now_ns;
   // Without a majority, this snapshot may be all that is left.
   const bool is_exempt =

@@ -39,7 +39,8 @@ class StateAuditor {
   };
 
   void compare_checksum(const ResultProbe& own_probe);
-  void update_wait(Index applied_index);
+  // `checksum_index` is that of this node's last state checksum.
+  void update_wait(Index applied_index, Index checksum_index);
   // Returns false on an observer, with a single voter, and under a leader of version 0.4.
   [[nodiscard]] bool can_request_check() const;
   void run_leader(const ResultProbe& own_probe);

@@ -132,6 +132,22 @@ TEST_F(StateCheckScenario, LastSurvivorServesItsSnapshot) {
   EXPECT_TRUE(try_download_snapshot(2));
 }
 
+// The leader gets no second checksum, as among voters of version 0.4, so only the timeout ends the wait.
+TEST_F(StateCheckScenario, FurtherCheckpointsDoNotDelayADownload) {
+  ClusterOptions options{.replica_count = 3};
+  options.config.state_machine_options["snapshot_padding_bytes"] = 40'000;
+  start_cluster(options);
+  save_snapshots();
+  set_drop_rule([](const PeerFrame& frame) { return frame.type == PeerMessageType::kSettingsReport; });
+  const Nanoseconds end_ns = get_now_ns() + (10 * kSecond);
+  const Fiber checkpoints(get_cluster().get_scheduler(), [&] {
+    for (; get_now_ns() < end_ns; advance_time(kMillisecond))
+      send_request(1, RequestType::kCheckpoint, view_bytes(CheckpointRequest{}));
+  });
+  EXPECT_TRUE(try_download_snapshot(2));
+  EXPECT_LT(get_now_ns(), end_ns);
+}
+
 // The History fails if a node loads the snapshot with the flipped bit.
 class RebuildScenario : public MinorityScenario {};
 
