@@ -43,7 +43,9 @@ def test_shared_library_exports_exactly_the_header(installation):
     header = (installation.prefix / "include/flatlog/flatlog.h").read_text()
     symbols = installation.run_tool("nm", "--dynamic", "--defined-only", "--just-symbols", installation.library_path)
     expected_symbols = {f"{name}@@FLATLOG_1" for name in re.findall(r"(flatlog_\w+)\(", header)}
-    assert set(symbols.split()) == expected_symbols | {"FLATLOG_1"}
+    expected_symbols.remove("flatlog_client_poll@@FLATLOG_1")
+    expected_symbols |= {"flatlog_client_poll@FLATLOG_1", "flatlog_client_poll@@FLATLOG_2"}
+    assert set(symbols.split()) == expected_symbols | {"FLATLOG_1", "FLATLOG_2"}
 
 
 @pytest.mark.parametrize("header, enum, go_prefix, c_prefix", [
