@@ -19,17 +19,25 @@ PREVIOUS_EXECUTABLE = os.environ.get("FLATLOG_PREVIOUS_EXECUTABLE", "")
 pytestmark = pytest.mark.skipif(not PREVIOUS_EXECUTABLE, reason="FLATLOG_PREVIOUS_EXECUTABLE is not set")
 
 
+def create_previous_cluster(directory, marker_directory):
+    settings = SETTINGS | LEDGER_SETTINGS
+    settings |= {"marker_directory": marker_directory, "election_timeout_ms": 1000, "session_timeout_ms": 600_000}
+    executable = Path(PREVIOUS_EXECUTABLE)
+    return LocalCluster(executable, create_cluster(executable, directory, ["--replicas=3"], settings))
+
+
 @pytest.fixture
 def cluster():
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
-        settings = SETTINGS | LEDGER_SETTINGS
-        settings |= {"marker_directory": directory, "election_timeout_ms": 1000, "session_timeout_ms": 600_000}
-        executable = Path(PREVIOUS_EXECUTABLE)
-        config_path = create_cluster(executable, Path(directory), ["--replicas=3"], settings)
-        with LocalCluster(executable, config_path) as cluster:
+        with create_previous_cluster(Path(directory), marker_directory=directory) as cluster:
             cluster.wait_until_recovered()
             yield cluster
             cluster.print_logs()
+
+
+def assert_equal_states(cluster):
+    result = cluster.run_command("admin", "checksum")
+    assert result.returncode == 0, result.stdout + result.stderr
 
 
 def start_replicas(cluster, node_ids, executable):
@@ -53,6 +61,24 @@ def test_voter_that_was_stopped_during_a_retry_has_the_same_state_after_its_upgr
     cluster.retry_admin_command("snapshot")
     cluster.stop_nodes([3], signal.SIGTERM)
     start_replicas(cluster, [3], EXECUTABLE)
+    assert_equal_states(cluster)
 
-    result = cluster.run_command("admin", "checksum")
-    assert result.returncode == 0, result.stdout + result.stderr
+
+@pytest.mark.parametrize("other_executable", [PREVIOUS_EXECUTABLE, pytest.param(EXECUTABLE, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the two versions of `restore` set different session counters"))],
+    ids=["one_version", "two_versions"])
+def test_replicas_that_were_restored_separately_grant_the_same_session_id(cluster, other_executable):
+    directory = cluster.config_path.parent
+    last_index = cluster.wait_for_leader().commit_index
+    cluster.run("backup", f"--directory={directory / 'backup'}")
+    cluster.kill_nodes()
+    restored = create_previous_cluster(directory / "restored", marker_directory=directory)
+    try:
+        for node_id, executable in enumerate([PREVIOUS_EXECUTABLE, other_executable, other_executable], start=1):
+            restored.executable = executable
+            restored.run("restore", f"--from={directory / 'backup'}", f"--replica={node_id}", f"--to={last_index}")
+        start_replicas(restored, [1, 2, 3], EXECUTABLE)
+        execute_request(restored, RequestType.REGISTER_SESSION, struct.pack("<Q", 64))
+        assert_equal_states(restored)
+    finally:
+        restored.kill_nodes_and_remove_markers()

@@ -27,3 +27,7 @@ repeat, or if two random skips meet.
 can apply no new log. A cluster that 0.5.0 restored, or whose counter 0.4.0's restore had moved, cannot return to 0.4.0. Commands do no more work.
 
 **Tests.** `SessionRollbackScenario`, which replaces `LowIndexesKeepTheIdsOfEarlierVersions`, and clients/python/tests/test_rollback.py.
+
+**Remains.** An independent model tester ran `restore --replica` with 0.4.0 on one host and with 0.5.0 on two. The printed state checksum omits the session counter, which the two
+versions set differently. The replicas that disagree with the leader about the first session's id exit at its first command, so the restore must be repeated with one version.
+Setting the counter as 0.4.0 does could let a restored cluster grant the lost history's ids. `tests/acceptance/test_state_upgrade.py` has the expected failure.
