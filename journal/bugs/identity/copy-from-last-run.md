@@ -15,6 +15,6 @@ it also works with a read-only state directory.
 The first version also refused a copy that included the state directory, which stopped a deliberate rollback or move of whole hosts after a crash. Such a record knows no more than the copy
 does, so it now counts as a missing one for this rule, and the copy as an old disk.
 
-**Cost.** A directory that is copied or renamed after a crash and a reboot starts damaged, because nothing tells it from an earlier copy. Its peers rebuild it, or the operator deletes the directory record. Like any damaged replica it does not help a recovery, so beside an empty disk and a reboot of all five it leaves a bare majority; the acceptance test's old disk now rolls back in place. A directory that last ran 0.4.0 has the old rule. A start and a stop each sync one more small file, which was not measurable: a stop took 30 to 55 ms (0.4.0: 39 to 50). On a frozen filesystem that write makes a stop wait for the thaw, whereas an idle follower of 0.4.0 exited in 0.1 s. A timeout cannot help, because the wait is uninterruptible. The node's other threads have ended by then, and its peers serve.
+**Cost.** A directory that is copied or renamed after a crash and a reboot starts damaged, because nothing tells it from an earlier copy. Its peers rebuild it, or the operator deletes the directory record. Like any damaged replica it does not help a recovery, so beside an empty disk and a reboot of all five it leaves a bare majority; the acceptance test's old disk now rolls back in place. A directory that last ran 0.4.0 has the old rule. A start and a stop each sync one more small file, which was not measurable: a stop took 30 to 55 ms (0.4.0: 39 to 50). A stop omits that write on a [frozen filesystem](stop-waits-for-frozen-volume.md).
 
 **Tests.** `DirectoryCheckTest.CopyFromDuringTheLastRunIsDamaged`, `CopyAfterACrashNeedsTheMarkerOrTheRemovalOfTheRecord`, `FilesystemIdCanChangeAtAPowerLoss`, `UnmountedVolumeTest.OnlyACopyFromAfterACleanStopSurvivesAReboot`.
