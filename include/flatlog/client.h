@@ -35,6 +35,10 @@ struct EventLoopOptions {
   std::size_t min_batch_bytes = 1024;
   // False: no datagram has the requests or replies of two sessions, so a load test can stand for separate processes.
   bool shares_datagrams = true;
+  // For a loop that keeps polling. Under a sustained load, a request may then wait until a later poll to share a
+  // datagram, which about doubles the rate that a network with a packet limit carries (journal/client-packets.md). It
+  // is off by default, because a caller that blocks elsewhere without flush_requests would leave that request unsent.
+  bool paces_requests = false;
 };
 
 struct SessionOptions {
@@ -134,7 +138,7 @@ class EventLoop {
                                                     const RequestOptions& options = {}) = 0;
   [[nodiscard]] virtual SubmitResult submit_query(SessionHandle session, Bytes query,
                                                   const RequestOptions& options = {}) = 0;
-  // Sends the requests that were submitted with defers_send, and those that wait for a poll to share a datagram.
+  // Sends the requests that wait because of defers_send or paces_requests.
   virtual void flush_requests() = 0;
   // Finishes the session's unfinished requests as their timeouts would. The next poll returns the completions.
   virtual void expire_requests(SessionHandle session) = 0;

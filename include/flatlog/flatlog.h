@@ -80,7 +80,8 @@ enum { FLATLOG_SHUT_DOWN = -1 };
 enum flatlog_submit_flag {
   FLATLOG_SUBMIT_QUERY = 1,     // A linearizable read instead of a command.
   FLATLOG_SUBMIT_DEFERRED = 2,  // Send at the next poll or undeferred submit, in one write with other requests.
-  // Send at once, unless there was a write in the last 10 us; then defer. For use while another thread keeps polling.
+  // For use while another thread keeps polling. Defer if there was a write in the last 10 us. Under a sustained load,
+  // that thread may also send the request later, to fill a datagram.
   FLATLOG_SUBMIT_COALESCED = 4,
 };
 

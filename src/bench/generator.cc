@@ -22,7 +22,8 @@ Generator::Generator(const Workload& workload, Client& client, GeneratorOptions 
       client_(client),
       is_spinning_(options.is_spinning),
       loop_options_{.uses_standby_connections = options.uses_standby_connections,
-                    .shares_datagrams = workload.shares_datagrams},
+                    .shares_datagrams = workload.shares_datagrams,
+                    .paces_requests = true},
       scheduler_(options.thread_count, options.group_plans.size()) {
   arena_.request_huge_pages();
   while (threads_.size() < options.thread_count) threads_.emplace_back(arena_, verifier_read_index);

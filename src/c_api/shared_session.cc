@@ -39,7 +39,8 @@ EventLoopOptions make_loop_options(const flatlog_client_options& options) {
   return {.max_requests = max_requests,
           .payload_pool_bytes = std::max(max_requests * kPoolBytesPerRequest, kMebibyte),
           .uses_standby_connections = (options.flags & FLATLOG_CLIENT_NO_STANDBY) == 0,
-          .min_batch_bytes = 64 * kKibibyte};
+          .min_batch_bytes = 64 * kKibibyte,
+          .paces_requests = true};
 }
 
 flatlog_completion convert_completion(const Completion& source) {
@@ -93,9 +94,7 @@ std::int32_t SharedSession::submit_request(const Submission& submission) {
   }
   const Lock lock(*this, attempt ? std::move(attempt) : acquire_mutex());
   if (is_shut_down_) return FLATLOG_SHUT_DOWN;
-  const Reason reason = pass_to_loop(submission);
-  schedule_write(submission.flags);
-  return static_cast<std::int32_t>(reason);
+  return static_cast<std::int32_t>(submit_and_schedule_write(submission));
 }
 
 std::int32_t SharedSession::submit_batch(const std::byte* payloads, std::span<const std::uint64_t> offsets,
@@ -226,10 +225,26 @@ void SharedSession::prepare_unlock() {
 
 // ---- Sending ----
 
-Reason SharedSession::pass_to_loop(const Submission& submission) {
+// Only the caller of a coalesced submit has promised to keep polling, so every other request ends in a flush.
+Reason SharedSession::submit_and_schedule_write(const Submission& submission) {
+  if ((submission.flags & (FLATLOG_SUBMIT_COALESCED | FLATLOG_SUBMIT_DEFERRED)) == FLATLOG_SUBMIT_COALESCED &&
+      !has_deferred_requests_ && contender_count_ == 0 &&
+      read_monotonic_ns() - last_write_time_ns_ >= kMinWriteIntervalNs) {
+    const Reason reason = pass_to_loop(submission, SendMode::kPaced);
+    last_write_time_ns_ = read_monotonic_ns();
+    return reason;
+  }
+  const Reason reason = pass_to_loop(submission);
+  schedule_write(submission.flags);
+  return reason;
+}
+
+Reason SharedSession::pass_to_loop(const Submission& submission, SendMode mode) {
   const auto& [payload, token, timeout_ns, flags] = submission;
-  const RequestOptions options{
-      .token = token, .timeout_ns = timeout_ns == 0 ? kDefaultRequestTimeoutNs : timeout_ns, .defers_send = true};
+  const RequestOptions options{.token = token,
+                               .timeout_ns = timeout_ns == 0 ? kDefaultRequestTimeoutNs : timeout_ns,
+                               .defers_send = mode == SendMode::kDeferred};
+  has_deferred_requests_ |= options.defers_send;
   const SubmitResult result = (flags & FLATLOG_SUBMIT_QUERY) != 0 ? loop_->submit_query(session_, payload, options)
                                                                   : loop_->submit_command(session_, payload, options);
   if (result.is_accepted()) ++unfinished_count_;
@@ -271,7 +286,7 @@ void SharedSession::schedule_write(std::uint32_t flags) {
 void SharedSession::flush_requests() {
   is_flush_due_ = false;
   has_burst_requests_ = false;
-  loop_->flush_requests();
+  if (std::exchange(has_deferred_requests_, false)) loop_->flush_requests();
 }
 
 Nanoseconds SharedSession::run_background_work() {

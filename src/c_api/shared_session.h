@@ -47,6 +47,8 @@ class SharedSession {
     std::unique_lock<std::mutex> lock_;
   };
 
+  enum class SendMode : std::uint8_t { kDeferred, kPaced };
+
   // Of a queued submission, whose caller was told that a completion follows.
   struct Refusal {
     std::uint64_t token;
@@ -64,7 +66,8 @@ class SharedSession {
   bool sleep_until_readable(Nanoseconds timeout_ns);
 
   // The caller of these holds mutex_.
-  Reason pass_to_loop(const Submission& submission);
+  Reason pass_to_loop(const Submission& submission, SendMode mode = SendMode::kDeferred);
+  Reason submit_and_schedule_write(const Submission& submission);
   void drain_submissions();
   void schedule_write(std::uint32_t flags);
   void prepare_unlock();
@@ -91,8 +94,9 @@ class SharedSession {
   Nanoseconds last_write_time_ns_ = 0;
   Nanoseconds last_submit_time_ns_ = 0;
   std::size_t burst_submit_count_ = 0;  // Consecutive submits at intervals below kMinWriteIntervalNs.
-  bool is_flush_due_ = false;           // The last of the threads that contend for the mutex writes for all.
-  bool has_burst_requests_ = false;     // Unsent, and no caller has promised to poll.
+  bool has_deferred_requests_ = false;
+  bool is_flush_due_ = false;        // The last of the threads that contend for the mutex writes for all.
+  bool has_burst_requests_ = false;  // Unsent, and no caller has promised to poll.
   bool is_flush_timer_running_ = false;
   bool is_connecting_allowed_;  // False until the first request of a lazy client.
   bool has_polled_ = false;     // Since the last background work.

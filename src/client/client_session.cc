@@ -14,7 +14,7 @@ constexpr Nanoseconds kMaxAnnouncementDelayNs = 64 * kMillisecond;
 constexpr Nanoseconds kChannelRetryIntervalNs = kSecond;
 // A session with this many unsent requests sends them over its connection, which carries more in one system call.
 constexpr std::uint64_t kBulkRequestCount = 32;
-// With fewer unsent and unanswered ones than this, it waits for the connection's replies and returns to datagrams.
+// With fewer unsent and unanswered ones than this, it returns to datagrams.
 constexpr std::uint64_t kMinConnectionRequestCount = kBulkRequestCount / 2;
 // Above this request interval, a connection would carry each request in packets of its own, which prolongs an overload
 // of the network. See journal/separate-machines.md.
@@ -34,6 +34,7 @@ ClientSession::ClientSession(LoopContext& context, SessionHandle handle, const S
       commands_(options.window_size),
       queries_(options.window_size),
       datagrams_(context, *this, commands_, queries_, options.window_size) {
+  paced_node_.session = this;
   schedule_timer(context_.now_ns);
 }
 
@@ -99,7 +100,7 @@ void ClientSession::abandon_all_attempts() {
 
 // ---- Sending ----
 
-void ClientSession::send_requests() {
+void ClientSession::send_requests(SendMode mode) {
   if (lifecycle_ == Lifecycle::kClosing) advance_closing();
   if (lifecycle_ == Lifecycle::kClosed) return;
   if (!prepare_connection()) {
@@ -113,7 +114,7 @@ void ClientSession::send_requests() {
 
   FrameConnection& connection = transport_.get_connection();
   for (bool is_done = false; !is_done;) {
-    is_done = is_delayed || is_draining_ || append_queued_requests();
+    is_done = is_delayed || is_draining_ || append_queued_requests(mode);
     datagrams_.flush_attempts();
     if (!connection.write_output()) {
       handle_connection_failure();
@@ -137,9 +138,9 @@ void ClientSession::refuse_waiting_requests() {
 
 // On an idle connection, buffering would start the retransmission timeout before the write.
 void ClientSession::buffer_requests() {
-  if (transport_.is_connected_to_leader() && connection_attempt_count_ > 0 && !is_draining_ &&
-      context_.now_ns >= resume_time_ns_) {
-    append_queued_requests();
+  if (transport_.is_connected_to_leader() && connection_attempt_count_ > 0 &&
+      transport_kind_ == TransportKind::kConnection && !is_draining_ && context_.now_ns >= resume_time_ns_) {
+    append_queued_requests(SendMode::kPaced);
   }
 }
 
@@ -178,20 +179,27 @@ bool ClientSession::prepare_connection() {
 }
 
 // Returns false if the output buffer is full.
-bool ClientSession::append_queued_requests() {
+bool ClientSession::append_queued_requests(SendMode mode) {
   // Queries do not keep the session alive, so a keep-alive must not wait for the end of their backlog.
   if (session_id_ != 0 && !append_control_request()) return false;
-  for (; first_unsent_ != nullptr; first_unsent_ = requests_.get_next(*first_unsent_)) {
+  while (first_unsent_ != nullptr) {
     Request& request = *first_unsent_;
-    if (request.attempts.unsent_count > 0 && !request.completion.is_query && session_id_ == 0) {
+    if (request.attempts.unsent_count == 0) {
+      first_unsent_ = requests_.get_next(request);
+      continue;
+    }
+    if (!request.completion.is_query && session_id_ == 0) {
       control_time_ns_ = 0;
       break;
     }
-    while (request.attempts.unsent_count > 0) {
-      const TransportKind kind = select_transport(request);
-      if (kind == TransportKind::kDatagrams && delay_partial_packet(request)) return true;
-      if (!append_attempt(request, kind)) return kind != TransportKind::kConnection;
+    const TransportKind kind = select_transport(request, mode);
+    if (kind == TransportKind::kNone ||
+        (kind == TransportKind::kDatagrams && mode == SendMode::kPaced && delay_partial_packet(request))) {
+      if (mode == SendMode::kPaced && !paced_node_.is_linked()) context_.paced_sessions.push_back(paced_node_);
+      return true;
     }
+    if (kind != transport_kind_) change_transport(kind);
+    if (!append_attempt(*first_unsent_, kind)) return false;
   }
   return append_control_request() && append_channel_request();
 }
@@ -215,27 +223,63 @@ bool ClientSession::delay_partial_packet(Request& first) {
   return true;
 }
 
-// The two transports have no common order, so a session changes to the other one only when nothing is unanswered.
-ClientSession::TransportKind ClientSession::select_transport(const Request& request) const {
+// A paced session waits for replies where it could instead change the transport, which repeats requests.
+ClientSession::TransportKind ClientSession::select_transport(const Request& request, SendMode mode) const {
   if (is_long_query(request)) [[unlikely]] {
     // A borrowed connection has a small buffer, and other sessions wait behind its replies.
-    if (transport_.is_borrowing() || connection_attempt_count_ >= kMaxLongQueryCount) return TransportKind::kNone;
-  } else if (datagrams_.is_ready() && DatagramChannel::fits_in_packet(request)) {
-    const std::uint64_t later_count = submit_count_ - request.submit_number;
-    const bool is_slow = context_.throttle.get_interval_ns(context_.now_ns) > kMaxBulkIntervalNs;
-    if (connection_attempt_count_ == 0 && (is_slow || later_count < kBulkRequestCount)) {
-      return datagrams_.has_room_for(request) ? TransportKind::kDatagrams : TransportKind::kNone;
-    }
-    if (!needs_connection_ && (is_slow || connection_attempt_count_ + later_count < kMinConnectionRequestCount)) {
-      return TransportKind::kNone;
-    }
+    const bool must_wait = transport_.is_borrowing() || connection_attempt_count_ >= kMaxLongQueryCount;
+    return must_wait ? TransportKind::kNone : TransportKind::kConnection;
   }
-  return datagrams_.is_awaiting_replies() ? TransportKind::kNone : TransportKind::kConnection;
+  const bool uses_connection = transport_kind_ == TransportKind::kConnection;
+  if (!datagrams_.is_ready() || !DatagramChannel::fits_in_packet(request) ||
+      (uses_connection && datagrams_.is_awaiting_replies())) {
+    return TransportKind::kConnection;
+  }
+  const std::uint64_t later_count = submit_count_ - request.submit_number;
+  const bool is_slow = context_.throttle.get_interval_ns(context_.now_ns) > kMaxBulkIntervalNs;
+  const bool may_wait = mode == SendMode::kPaced || is_slow;
+  if (uses_connection && connection_attempt_count_ > 0) {
+    if (needs_connection_ || (!is_slow && connection_attempt_count_ + later_count >= kMinConnectionRequestCount)) {
+      return TransportKind::kConnection;
+    }
+    if (may_wait) return TransportKind::kNone;
+    return can_repeat_in_datagrams() ? TransportKind::kDatagrams : TransportKind::kConnection;
+  }
+  if (is_slow || later_count < kBulkRequestCount) {
+    if (datagrams_.has_room_for(1, DatagramChannel::get_frame_size(request))) return TransportKind::kDatagrams;
+    // The connection would lose packets on the same path, and take longer to recover.
+    if (datagrams_.is_reply_overdue()) return TransportKind::kNone;
+  }
+  return may_wait && datagrams_.is_awaiting_replies() ? TransportKind::kNone : TransportKind::kConnection;
 }
 
-// Returns false if the transport has no room.
+// Returns whether the channel has room for one more attempt of each unfinished request.
+bool ClientSession::can_repeat_in_datagrams() const {
+  std::size_t count = 0;
+  std::size_t total_bytes = 0;
+  for (const Request* request = requests_.get_first(); request != nullptr; request = requests_.get_next(*request)) {
+    if (is_long_query(*request) || !DatagramChannel::fits_in_packet(*request)) return false;
+    ++count;
+    total_bytes += DatagramChannel::get_frame_size(*request);
+  }
+  return datagrams_.has_room_for(count, total_bytes);
+}
+
+// The two transports have no common order. So the new one first repeats the requests that the old one has not answered,
+// and no later request can overtake them.
+void ClientSession::change_transport(TransportKind kind) {
+  transport_kind_ = kind;
+  if (kind == TransportKind::kConnection ? !datagrams_.is_awaiting_replies() : connection_attempt_count_ == 0) return;
+  requests_.visit_elements([this](Request& request) {
+    if (request.attempts.unanswered_count > 0 && request.attempts.unsent_count == 0 &&
+        request.completion.status != Status::kOk && !has_expired_session(request)) {
+      queue_attempt(request);
+    }
+  });
+}
+
+// Returns false if the connection's output buffer is full.
 bool ClientSession::append_attempt(Request& request, TransportKind kind) {
-  if (kind == TransportKind::kNone) return false;
   Completion& completion = request.completion;
   const SessionId previous_session_id = std::exchange(completion.session_id, completion.is_query ? 0 : session_id_);
   RequestHeader header = make_request_header(request, commands_.get_mark());
@@ -341,6 +385,7 @@ void ClientSession::handle_connection_failure() {
 // Returns false if the connection is closed or violates the protocol.
 bool ClientSession::read_replies() {
   FrameConnection& connection = transport_.get_connection();
+  transport_.record_input();
   const bool is_open = connection.read_input();
   for (;;) {
     const auto [status, frame] = connection.take_frame(sizeof(ReplyHeader), max_reply_bytes_);
@@ -437,8 +482,9 @@ void ClientSession::handle_request_reply(const ReplyHeader& header, Bytes payloa
     } else if (long_query_credit_ > 0 && header.status == Status::kOk) {
       --long_query_credit_;
     }
-    if (header.reason == Reason::kResultTooLarge) {
-      if (--request->attempts.unanswered_count == 0) queue_attempt(*request);
+    if (header.reason == Reason::kResultTooLarge && request->completion.status != Status::kOk) {
+      request->attempts.has_long_result = true;
+      if (--request->attempts.unanswered_count == 0 && request->attempts.unsent_count == 0) queue_attempt(*request);
       return;
     }
   }
@@ -564,6 +610,8 @@ void ClientSession::handle_timer() {
 // A delayed datagram may still be appended, so its attempt counts as abandoned. The retries use the connection.
 void ClientSession::handle_datagram_timer() {
   if (!datagrams_.handle_timer()) {
+    // A request does not know which transport has its attempts, so those of the connection end too.
+    if (connection_attempt_count_ > 0) abandon_connection();
     reset_datagram_channel(kChannelRetryIntervalNs);
     abandon_all_attempts();
   }

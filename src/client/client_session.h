@@ -32,8 +32,10 @@ class ClientSession : public ListNode, public TimerNode {
   // Finishes every unfinished request as its timeout would.
   void expire_requests();
 
-  // Sends what is queued, as far as there is a leader and the socket accepts it.
-  void send_requests();
+  // Both send what is queued, as far as there is a leader and the socket accepts it. With paces_requests, the first may
+  // delay requests to save packets.
+  void send_requests() { send_requests(context_.options.paces_requests ? SendMode::kPaced : SendMode::kImmediate); }
+  void flush_requests() { send_requests(SendMode::kImmediate); }
   // Does the part of send_requests that needs no system call, while the payloads are still in the cache.
   void buffer_requests();
 
@@ -50,23 +52,27 @@ class ClientSession : public ListNode, public TimerNode {
  private:
   enum class Lifecycle : std::uint8_t { kOpen, kClosing, kClosed };
   enum class TransportKind : std::uint8_t { kConnection, kDatagrams, kNone };
+  enum class SendMode : std::uint8_t { kImmediate, kPaced };
 
   [[nodiscard]] RequestWindow& get_window(bool is_query) { return is_query ? queries_ : commands_; }
   [[nodiscard]] bool is_awaiting_replies() const {
     return transport_.is_awaiting_replies() || datagrams_.is_awaiting_replies();
   }
   [[nodiscard]] bool is_long_query(const Request& request) const {
-    return request.completion.is_query && long_query_credit_ > 0;
+    return request.completion.is_query && (long_query_credit_ > 0 || request.attempts.has_long_result);
   }
   [[nodiscard]] bool has_expired_session(const Request& request) const;
   [[nodiscard]] bool prepare_connection();
   bool append_control_request();
-  bool append_queued_requests();
+  void send_requests(SendMode mode);
+  bool append_queued_requests(SendMode mode);
   bool delay_partial_packet(Request& first);
   bool append_channel_request();
   void probe_during_registration();
   std::optional<MutableBytes> append_session_request(RequestType type, std::size_t payload_size_bytes);
-  [[nodiscard]] TransportKind select_transport(const Request& request) const;
+  [[nodiscard]] TransportKind select_transport(const Request& request, SendMode mode) const;
+  [[nodiscard]] bool can_repeat_in_datagrams() const;
+  void change_transport(TransportKind kind);
   bool append_attempt(Request& request, TransportKind kind);
   void reset_datagram_channel(Nanoseconds reopen_delay_ns);
   void abandon_all_attempts();
@@ -116,8 +122,10 @@ class ClientSession : public ListNode, public TimerNode {
   Nanoseconds standby_channel_time_ns_ = 0;   // No standby connection asks for one earlier.
   std::size_t connection_attempt_count_ = 0;  // Unanswered commands and queries on the connection.
   bool needs_connection_ = false;             // Since there were none, one of them was unfit for a datagram.
-  IntrusiveList<Request> requests_;           // Unfinished, in submit order.
-  Request* first_unsent_ = nullptr;           // No earlier request has an unsent attempt.
+  TransportKind transport_kind_ = TransportKind::kConnection;  // Of the latest attempt.
+  PacedSession paced_node_;
+  IntrusiveList<Request> requests_;  // Unfinished, in submit order.
+  Request* first_unsent_ = nullptr;  // No earlier request has an unsent attempt.
   // While it is not 0, queries accept long results, and so use the connection. Each short result lowers it.
   std::size_t long_query_credit_ = 0;
   std::size_t max_reply_bytes_ = sizeof(ReplyHeader) + kMaxResultBytes;  // Raised by the first such query.

@@ -87,6 +87,7 @@ Nanoseconds DatagramChannel::get_batch_end_ns() const {
 void DatagramChannel::append_attempt(const Request& request) {
   const std::size_t size_bytes = get_frame_size(request);
   if (!is_awaiting_replies()) {
+    if (context_.now_ns - sample_time_ns_ > kBatchIntervalFactor * queue_delay_ns_) queue_delay_ns_ = 0;
     first_slot_number_ = next_number_;
     restart_timer();
   }
@@ -148,7 +149,9 @@ bool DatagramChannel::accept_reply(const ReplyHeader& reply, Socket socket, Nano
     return false;
   }
   if (socket == Socket::kFirstTransmission) {
-    record_path_delay(arrival_time_ns - attempt.send_time_ns - reply.send_delay_ns + reply.append_delay_ns);
+    if (context_.options.paces_requests) {
+      record_path_delay(arrival_time_ns - attempt.send_time_ns - reply.send_delay_ns + reply.append_delay_ns);
+    }
     // A refusal comes sooner than a commit.
     if (reply.status == Status::kOk &&
         (reply.request_number >= first_sampled_number_ || reply.request_number == timed_out_number_)) {
@@ -168,13 +171,14 @@ bool DatagramChannel::accept_reply(const ReplyHeader& reply, Socket socket, Nano
 }
 
 // `delay_ns` is a response time without the commit: the round trip, and the wait in front of the leader's log.
-// One late reply raises the queue delay only by half, and one early reply ends it.
+// One late reply raises the queue delay only by half. One early reply ends it, as does an idle batch interval.
 void DatagramChannel::record_path_delay(Nanoseconds delay_ns) {
   if (delay_ns <= 0) return;  // A step of a wall clock has falsified a kernel timestamp.
   context_.datagrams.record_path_delay(delay_ns);
   min_path_delay_ns_ = std::min(min_path_delay_ns_, delay_ns);
   const Nanoseconds excess_ns = delay_ns - min_path_delay_ns_;
   queue_delay_ns_ = std::min(excess_ns, (queue_delay_ns_ + excess_ns) / 2);
+  sample_time_ns_ = context_.now_ns;
 }
 
 void DatagramChannel::finish_attempt(Attempt& attempt) {

@@ -43,10 +43,12 @@ class DatagramChannel : public TimerNode {
   // Forgets the unanswered attempts.
   void close_channel();
 
-  [[nodiscard]] bool has_room_for(const Request& request) const {
-    return in_flight_bytes_ + get_frame_size(request) <= congestion_window_bytes_ &&
-           next_number_ - first_number_ < attempts_.size();
+  [[nodiscard]] bool has_room_for(std::size_t attempt_count, std::size_t size_bytes) const {
+    return in_flight_bytes_ + size_bytes <= congestion_window_bytes_ &&
+           next_number_ - first_number_ + attempt_count <= attempts_.size();
   }
+  // Whether the oldest unanswered attempt has timed out.
+  [[nodiscard]] bool is_reply_overdue() const { return is_awaiting_replies() && timeout_count_ > 0; }
   [[nodiscard]] bool fits_in_open_packet(const Request& request) const {
     return body_size_bytes_ > 0 && body_size_bytes_ + get_frame_size(request) <= kMaxPacketBodyBytes;
   }
@@ -114,6 +116,7 @@ class DatagramChannel : public TimerNode {
   Nanoseconds send_time_ns_ = 0;  // Of the latest attempt.
   Nanoseconds min_path_delay_ns_ = kNoDeadline;
   Nanoseconds queue_delay_ns_ = 0;    // What recent replies took above that.
+  Nanoseconds sample_time_ns_ = 0;    // Of the latest of those replies.
   Nanoseconds progress_time_ns_ = 0;  // When first_number_ last changed, or was sent.
   Nanoseconds timeout_ns_ = 0;
   int timeout_count_ = 0;  // Since then.

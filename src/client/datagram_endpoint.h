@@ -29,8 +29,8 @@ class DatagramEndpoint {
   // Returns whether the packet is in a large bundle: one above kMaxDatagramBytes.
   bool queue_packet(Socket socket, PacketRoute route, const PacketKey& key, const PacketHeader& header,
                     std::size_t body_size_bytes);
-  // Sends the queued packets. Under a sustained load on a slow path, they stay until get_flush_deadline instead, to
-  // share their datagrams with later ones.
+  // Sends the queued packets. Under a sustained load on a path that record_path_delay shows to be slow, they stay until
+  // get_flush_deadline instead, to share their datagrams with later ones.
   void flush_packets();
   [[nodiscard]] bool has_queued_packets() const { return !std::ranges::all_of(outputs_, &Output::is_empty); }
   [[nodiscard]] Nanoseconds get_flush_deadline() const {

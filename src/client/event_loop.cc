@@ -73,10 +73,17 @@ class PollingEventLoop final : public EventLoop {
   }
 
   void flush_requests() override {
-    send_deferred_requests();
-    if (!context_.datagrams.has_queued_packets()) return;
+    if (deferred_sessions_.is_empty() && context_.paced_sessions.is_empty() &&
+        !context_.datagrams.has_queued_packets()) {
+      return;
+    }
     check_process();
-    context_.datagrams.send_packets();
+    read_clock();
+    context_.datagrams.batch_packets([this] {
+      while (ClientSession* session = deferred_sessions_.pop_front()) session->flush_requests();
+      while (const PacedSession* paced = context_.paced_sessions.pop_front()) paced->session->flush_requests();
+    });
+    if (context_.datagrams.has_queued_packets()) context_.datagrams.send_packets();
   }
 
   void expire_requests(SessionHandle handle) override { get_open_session(handle).expire_requests(); }

@@ -23,6 +23,11 @@ struct PollerToken {
 
 class DatagramChannel;
 
+// A session's element in LoopContext::paced_sessions.
+struct PacedSession : ListNode {
+  ClientSession* session = nullptr;
+};
+
 // What the sessions of one event loop share.
 struct LoopContext {
   LoopContext(const Config& config, Network& network, const EventLoopOptions& loop_options, std::uint32_t number_limit)
@@ -52,6 +57,7 @@ struct LoopContext {
   RequestPool pool;
   RequestThrottle throttle;
   IntrusiveList<Request> finished_requests;
+  IntrusiveList<PacedSession> paced_sessions;  // Includes every session in which pacing delays a request.
   TimerHeap<Request> request_timers;
   TimerHeap<ClientSession> session_timers;
   TimerHeap<DatagramChannel> datagram_timers;

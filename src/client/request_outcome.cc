@@ -24,7 +24,8 @@ void abandon_attempts(Request& request) {
 void record_reply(Request& request, const ReplyHeader& header, Bytes payload) {
   Completion& completion = request.completion;
   if (completion.status == Status::kOk) {
-    completion.has_conflicting_reply |= conflicts_with_result(completion, header, payload);
+    // Each attempt of a query reads another state.
+    completion.has_conflicting_reply |= !completion.is_query && conflicts_with_result(completion, header, payload);
     return;
   }
   request.attempts.may_be_appended |= header.status == Status::kOutcomeUnknown;

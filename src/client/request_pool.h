@@ -23,6 +23,7 @@ struct AttemptState {
   std::uint32_t unsent_count = 1;
   std::uint32_t unanswered_count = 0;  // On the session's current connection or datagram channel.
   bool may_be_appended = false;        // No later refusal clears it.
+  bool has_long_result = false;        // An attempt of this query got kResultTooLarge.
 };
 
 struct Request : ListNode, TimerNode {

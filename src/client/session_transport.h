@@ -56,6 +56,8 @@ class SessionTransport {
   void throttle_redial();
   // Returns the space for a request's payload, or nullopt if the output buffer is too full.
   std::optional<MutableBytes> append_request(const RequestHeader& header);
+  // The connection is readable. A part of a reply, or of a TLS record, postpones the silence deadline too.
+  void record_input() { progress_time_ns_ = context_.now_ns; }
   // Returns false if no request is waiting for a reply.
   bool record_reply(const ReplyHeader& header);
 
@@ -71,7 +73,7 @@ class SessionTransport {
   Term active_term_ = 0;       // When a connection last became active.
   bool has_answered_ = false;
   std::size_t unanswered_count_ = 0;
-  Nanoseconds progress_time_ns_ = 0;  // Of the last reply, or of the first request after all were answered.
+  Nanoseconds progress_time_ns_ = 0;  // Of the last input, or of the first request after all were answered.
   std::vector<SessionLink> links_;    // Indexed by slot.
 };
 

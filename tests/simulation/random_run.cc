@@ -129,7 +129,8 @@ class Workload {
                                               .window_size = draw_one_of(random, {4U, 64U, kLargestWindowSize}),
                                               .uses_standby_connections = draw_one_of(random, {false, true}),
                                               .request_timeout_ns = draw_one_of(random, {30, 300, 2000}) * kMillisecond,
-                                              .channel_number_limit = channel_number_limit}));
+                                              .channel_number_limit = channel_number_limit,
+                                              .paces_requests = count % 2 == 0}));
     }
     timer_.schedule_at(scheduler_.get_now_ns());
   }

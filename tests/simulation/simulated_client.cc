@@ -25,7 +25,8 @@ SimulatedClient::SimulatedClient(HostId host_id, const Config& config, Simulated
                                .payload_pool_bytes = 128 * kKibibyte,
                                .uses_standby_connections = options.uses_standby_connections,
                                .retransmission_timeout_ns = 4 * config.election_timeout_ns,
-                               .shares_datagrams = options.shares_datagrams},
+                               .shares_datagrams = options.shares_datagrams,
+                               .paces_requests = options.paces_requests},
                               options.channel_number_limit)) {
   for (std::size_t index = 0; index < options.session_count; ++index) sessions_.push_back(open_session());
   endpoint_.set_activity_callback([this] { request_poll(); });
@@ -33,12 +34,12 @@ SimulatedClient::SimulatedClient(HostId host_id, const Config& config, Simulated
   request_poll();
 }
 
-CommandId SimulatedClient::submit_command(std::size_t size_bytes) {
+CommandId SimulatedClient::submit_command(std::size_t size_bytes, SendMode mode) {
   const CommandId id = history_.create_command(size_bytes);
   Session& session = draw_session();
-  const SubmitResult result =
-      loop_->submit_command(session.handle, history_.get_payload(id),
-                            {.token = id, .timeout_ns = options_.request_timeout_ns, .defers_send = true});
+  const SubmitResult result = loop_->submit_command(
+      session.handle, history_.get_payload(id),
+      {.token = id, .timeout_ns = options_.request_timeout_ns, .defers_send = mode == SendMode::kDeferred});
   if (result.is_accepted()) {
     session.last_sequence = result.sequence;
     ++unfinished_count_;

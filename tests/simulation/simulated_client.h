@@ -20,24 +20,27 @@ struct SimulatedClientOptions {
   Nanoseconds request_timeout_ns = 20 * kSecond;
   std::uint32_t channel_number_limit = kDefaultChannelNumberLimit;
   bool shares_datagrams = true;
+  bool paces_requests = true;
 };
 
 // Polls one EventLoop whenever it may have work. No method blocks.
 class SimulatedClient {
  public:
   using QueryId = std::uint64_t;
+  enum class SendMode : std::uint8_t { kDeferred, kImmediate };
 
   SimulatedClient(HostId host_id, const Config& config, SimulatedNetwork& network, History& history,
                   const SimulatedClientOptions& options);
 
   // Each uses a session chosen at random. The outcome of a command is in the History.
-  CommandId submit_command(std::size_t size_bytes = 64);
+  CommandId submit_command(std::size_t size_bytes = 64, SendMode mode = SendMode::kDeferred);
   void submit_query();
   // Sends the session's last command once more.
   void duplicate_command();
   void reconnect_session();
   void replace_session();
 
+  void flush_requests() { loop_->flush_requests(); }
   void pause_process(Nanoseconds duration_ns);
 
   [[nodiscard]] HostId get_host_id() const { return host_id_; }
