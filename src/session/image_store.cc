@@ -75,20 +75,74 @@ inline bool ImageStore::append_bytes(Block& block, Bytes bytes) {
   return true;
 }
 
-void ImageStore::restore_rows(std::size_t first_index, MutableBytes rows) {
-  const std::size_t end_index = first_index + rows.size() / row_size_bytes_;
-  for (std::size_t block = first_index / kTableBlockRowCount; block < SnapshotView::count_blocks(end_index); ++block) {
-    buffer_.clear();
-    for (const Chunk* chunk = blocks_[block].first; chunk != nullptr; chunk = chunk->next) {
-      buffer_.insert(buffer_.end(), chunk->bytes.begin(), chunk->bytes.end());
+std::size_t ImageStore::restore_rows(std::size_t first_index, MutableBytes rows) {
+  std::size_t read_count = 0;
+  for (std::size_t index = first_index; !rows.empty();) {
+    Block& block = blocks_[index / kTableBlockRowCount];
+    const std::size_t first_offset = index % kTableBlockRowCount;
+    const std::size_t row_count = std::min(rows.size() / row_size_bytes_, kTableBlockRowCount - first_offset);
+    const MutableBytes block_rows = rows.first(row_count * row_size_bytes_);
+    if (block.size_bytes <= row_count * get_pair_size_bytes()) {
+      read_count += restore_by_scan(block, first_offset, block_rows);
+    } else {
+      read_count += update_index(block);
+      read_count += restore_by_index(*block.index, first_offset, block_rows);
     }
-    for (Bytes pairs = Bytes(buffer_).first(blocks_[block].size_bytes); !pairs.empty();
-         pairs = pairs.subspan(sizeof(RowOffset) + row_size_bytes_)) {
-      const std::size_t index = block * kTableBlockRowCount + load_struct<RowOffset>(pairs);
-      if (index < first_index || index >= end_index) continue;
-      copy_bytes(rows.subspan((index - first_index) * row_size_bytes_),
-                 pairs.subspan(sizeof(RowOffset), row_size_bytes_));
-    }
+    index += row_count;
+    rows = rows.subspan(block_rows.size());
+  }
+  return read_count;
+}
+
+std::size_t ImageStore::restore_by_scan(const Block& block, std::size_t first_offset, MutableBytes rows) {
+  buffer_.clear();
+  for (const Chunk* chunk = block.first; chunk != nullptr; chunk = chunk->next) {
+    buffer_.insert(buffer_.end(), chunk->bytes.begin(), chunk->bytes.end());
+  }
+  const std::size_t end_offset = first_offset + rows.size() / row_size_bytes_;
+  for (Bytes pairs = Bytes(buffer_).first(block.size_bytes); !pairs.empty();
+       pairs = pairs.subspan(get_pair_size_bytes())) {
+    const std::size_t offset = load_struct<RowOffset>(pairs);
+    if (offset < first_offset || offset >= end_offset) continue;
+    copy_bytes(rows.subspan((offset - first_offset) * row_size_bytes_),
+               pairs.subspan(sizeof(RowOffset), row_size_bytes_));
+  }
+  return block.size_bytes / get_pair_size_bytes();
+}
+
+std::size_t ImageStore::restore_by_index(const BlockIndex& index, std::size_t first_offset, MutableBytes rows) const {
+  const auto find_image = [&](std::size_t offset) {
+    return std::ranges::lower_bound(index.images, offset, {}, &BlockIndex::Image::row_offset);
+  };
+  const std::span images(find_image(first_offset), find_image(first_offset + rows.size() / row_size_bytes_));
+  for (const auto [row_offset, pair_number] : images) {
+    index.read_bytes(pair_number * get_pair_size_bytes() + sizeof(RowOffset),
+                     rows.subspan((row_offset - first_offset) * row_size_bytes_, row_size_bytes_));
+  }
+  return images.size();
+}
+
+std::size_t ImageStore::update_index(Block& block) const {
+  if (block.index == nullptr) block.index = std::make_unique<BlockIndex>(BlockIndex{{block.first}, {}});
+  BlockIndex& index = *block.index;
+  while (const Chunk* next = index.chunks.back()->next) index.chunks.push_back(next);
+  const std::size_t indexed_count = index.images.size();
+  for (std::size_t number = indexed_count; number * get_pair_size_bytes() < block.size_bytes; ++number) {
+    RowOffset row_offset = 0;
+    index.read_bytes(number * get_pair_size_bytes(), view_mutable_bytes(row_offset));
+    index.images.insert(std::ranges::lower_bound(index.images, row_offset, {}, &BlockIndex::Image::row_offset),
+                        {row_offset, static_cast<std::uint16_t>(number)});
+  }
+  return index.images.size() - indexed_count;
+}
+
+void ImageStore::BlockIndex::read_bytes(std::size_t offset, MutableBytes output) const {
+  while (!output.empty()) {
+    const Bytes rest = Bytes(chunks[offset / kChunkBytes]->bytes).subspan(offset % kChunkBytes);
+    const Bytes part = rest.first(std::min(rest.size(), output.size()));
+    copy_bytes(output, part);
+    offset += part.size();
+    output = output.subspan(part.size());
   }
 }
 
@@ -96,8 +150,8 @@ void ImageStore::clear_blocks(std::size_t begin_block, std::size_t end_block) {
   constexpr std::size_t kWordsPerBlock = kTableBlockRowCount / kBitsPerWord;
   for (std::size_t block = begin_block; block < end_block; ++block) {
     if (blocks_[block].first == nullptr) continue;
-    const auto [first, last, size_bytes] = std::exchange(blocks_[block], {});
-    pool_.free_chunks(first, last, round_up(size_bytes, kChunkBytes) / kChunkBytes);
+    const Block cleared = std::exchange(blocks_[block], {});
+    pool_.free_chunks(cleared.first, cleared.last, round_up(cleared.size_bytes, kChunkBytes) / kChunkBytes);
     std::ranges::fill(std::span(stored_bitmap_).subspan(block * kWordsPerBlock, kWordsPerBlock), 0);
   }
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <vector>
 
 #include "base/arena.h"
@@ -54,8 +55,9 @@ class ImageStore {
   }
   // Ignores a row that has an image. Returns false if the pool is exhausted, which leaves the block unreadable.
   [[nodiscard]] bool add_image(std::size_t index, Bytes image);
-  // Overwrites each of `rows`, the first of which has `first_index`, that has an image.
-  void restore_rows(std::size_t first_index, MutableBytes rows);
+  // Overwrites each of `rows`, the first of which has `first_index`, that has an image. Returns the number of images
+  // that it has read: at most one per row, apart from those that it adds to a block's index, once each.
+  std::size_t restore_rows(std::size_t first_index, MutableBytes rows);
   void clear_blocks(std::size_t begin_block, std::size_t end_block);
 
  private:
@@ -64,20 +66,39 @@ class ImageStore {
   static constexpr std::size_t kBitsPerWord = 64;
   static constexpr std::size_t kChunkBytes = sizeof(Chunk::bytes);
 
+  // Locates the images of a block. Only reads of a few of its rows build it, so a scan needs no memory for it.
+  struct BlockIndex {
+    struct Image {
+      RowOffset row_offset;
+      std::uint16_t pair_number;
+    };
+
+    std::vector<const Chunk*> chunks;
+    std::vector<Image> images;  // Ordered by row_offset.
+
+    void read_bytes(std::size_t offset, MutableBytes output) const;
+  };
+
   // A sequence of pairs of a RowOffset and an image.
   struct Block {
     Chunk* first = nullptr;
     Chunk* last = nullptr;
     std::size_t size_bytes = 0;
+    std::unique_ptr<BlockIndex> index;
   };
 
+  [[nodiscard]] std::size_t get_pair_size_bytes() const { return sizeof(RowOffset) + row_size_bytes_; }
   bool append_bytes(Block& block, Bytes bytes);
+  // These three return the number of images that they have read. `rows` is within the block, from `first_offset` on.
+  std::size_t restore_by_scan(const Block& block, std::size_t first_offset, MutableBytes rows);
+  std::size_t restore_by_index(const BlockIndex& index, std::size_t first_offset, MutableBytes rows) const;
+  std::size_t update_index(Block& block) const;
 
   std::size_t row_size_bytes_;
   ImageChunkPool& pool_;
   std::vector<Block> blocks_;
   std::vector<std::uint64_t> stored_bitmap_;
-  std::vector<std::byte> buffer_;  // Scratch space of restore_rows.
+  std::vector<std::byte> buffer_;  // Scratch space of restore_by_scan.
 };
 
 }  // namespace flatlog

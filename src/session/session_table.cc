@@ -17,12 +17,19 @@ T read_struct(SnapshotInput& input) {
   return value;
 }
 
+void assign_bit(std::span<std::uint64_t> bitmap, std::size_t index, bool value) {
+  const std::uint64_t bit = std::uint64_t{1} << (index % kBitsPerWord);
+  std::uint64_t& word = bitmap[index / kBitsPerWord];
+  word = value ? word | bit : word & ~bit;
+}
+
 }  // namespace
 
 SessionTable::SessionTable(TableSet& tables, Arena& arena, std::size_t max_sessions, std::size_t max_window_slots)
     : sessions_(max_sessions, tables),
       page_tables_(max_sessions, tables),
       used_bitmap_(arena.allocate_array<std::uint64_t>(max_sessions / kBitsPerWord + 1)),
+      full_bitmap_(arena.allocate_array<std::uint64_t>(used_bitmap_.size() / kBitsPerWord + 1)),
       window_slots_(max_window_slots, tables),
       free_pages_(arena.allocate_array<std::uint32_t>(max_window_slots / kPageSlotCount)) {
   CHECK(max_sessions <= std::size_t{1} << kSessionSlotBits);
@@ -33,10 +40,21 @@ std::uint64_t SessionTable::round_window_size(std::uint64_t requested_size) {
   return std::bit_ceil(std::max<std::uint64_t>(requested_size, kPageSlotCount));
 }
 
+// Reads at most 258 words.
+std::size_t SessionTable::find_lowest_free_slot() const {
+  const auto full_word = std::ranges::find_if(full_bitmap_, [](std::uint64_t bits) { return ~bits != 0; });
+  const std::size_t word_index = (full_word - full_bitmap_.begin()) * kBitsPerWord + std::countr_one(*full_word);
+  return word_index * kBitsPerWord + std::countr_one(used_bitmap_[word_index]);
+}
+
+void SessionTable::set_slot_used(std::size_t slot_index, bool is_used) {
+  const std::size_t word_index = slot_index / kBitsPerWord;
+  assign_bit(used_bitmap_, slot_index, is_used);
+  assign_bit(full_bitmap_, word_index, ~used_bitmap_[word_index] == 0);
+}
+
 SessionId SessionTable::register_session(Index index, std::uint64_t number, const SessionRegistration& registration) {
-  // The lowest free slot is the same on every replica, whatever its capacity.
-  const auto word = std::ranges::find_if(used_bitmap_, [](std::uint64_t bits) { return ~bits != 0; });
-  const std::size_t slot_index = (word - used_bitmap_.begin()) * kBitsPerWord + std::countr_one(*word);
+  const std::size_t slot_index = find_lowest_free_slot();  // It is the same on every replica, whatever its capacity.
   const SessionId id = make_session_id(number, slot_index ^ (registration.uses_counter != 0 ? kSessionCounterBit : 0));
   insert_session({id, index, registration.identity, registration.window_size, 1});
   return id;
@@ -54,7 +72,8 @@ const Session& SessionTable::insert_session(const Session::Replicated& replicate
   for (std::uint32_t& page : std::span(page_tables_.edit_row(slot_index)).first(window_size / kPageSlotCount)) {
     page = free_page_count_ > 0 ? free_pages_[--free_page_count_] : next_unused_page_++;
   }
-  used_bitmap_[slot_index / kBitsPerWord] |= std::uint64_t{1} << (slot_index % kBitsPerWord);
+  set_slot_used(slot_index, true);
+  end_slot_index_ = std::max(end_slot_index_, slot_index + 1);
   ++session_count_;
   window_slot_count_ += window_size;
   return sessions_.edit_row(slot_index) = Session{replicated};
@@ -66,7 +85,7 @@ void SessionTable::close_session(const Session& session) {
   for (const std::uint32_t page : std::span(page_tables_[slot_index]).first(window_size / kPageSlotCount)) {
     free_pages_[free_page_count_++] = page;
   }
-  used_bitmap_[slot_index / kBitsPerWord] &= ~(std::uint64_t{1} << (slot_index % kBitsPerWord));
+  set_slot_used(slot_index, false);
   --session_count_;
   window_slot_count_ -= window_size;
   sessions_.edit_row(slot_index) = Session{};

@@ -126,9 +126,9 @@ class SessionTable {
     if (index < window_slots_.get_capacity()) load_optimistically<Index>(&window_slots_[index]);
   }
 
-  // All table slots, free ones included.
+  // The table slots up to the highest one that was ever used, free ones included. Their number never shrinks.
   [[nodiscard]] std::span<Session> get_table_slots() const {
-    return {&get_unrecorded_row(sessions_, 0), sessions_.get_capacity()};
+    return {&get_unrecorded_row(sessions_, 0), end_slot_index_};
   }
   [[nodiscard]] std::size_t get_session_count() const { return session_count_; }
   [[nodiscard]] std::size_t get_window_slot_count() const { return window_slot_count_; }
@@ -159,6 +159,8 @@ class SessionTable {
                ? &get_unrecorded_row(sessions_, slot_index)
                : nullptr;
   }
+  [[nodiscard]] std::size_t find_lowest_free_slot() const;
+  void set_slot_used(std::size_t slot_index, bool is_used);
   const Session& insert_session(const Session::Replicated& replicated);
   void save_session(SnapshotView& view, const Session& row, std::size_t slot_index, SnapshotOutput& output) const;
   void load_session(SnapshotInput& input);
@@ -166,6 +168,8 @@ class SessionTable {
   Table<Session> sessions_;
   Table<PageTable> page_tables_;
   std::span<std::uint64_t> used_bitmap_;  // One bit per table slot.
+  std::span<std::uint64_t> full_bitmap_;  // One bit per word of used_bitmap_, set if all of its bits are.
+  std::size_t end_slot_index_ = 0;
   Table<WindowSlot> window_slots_;
   std::span<std::uint32_t> free_pages_;  // Pages that closed sessions returned.
   std::size_t free_page_count_ = 0;

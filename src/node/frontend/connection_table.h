@@ -6,7 +6,7 @@
 
 #include "base/arena.h"
 #include "base/units.h"
-#include "flatlog/types.h"
+#include "flatlog/state_machine.h"
 
 namespace flatlog {
 

@@ -25,7 +25,7 @@ Admission::Admission(const ReplicaView& replica, InjectedFaults& faults, const C
       orderer_(arena, queues.channel_slot_count, replica.config.queue_size_bytes, queues.repeat_count),
       connections_(queues.connections),
       evictor_(state.get_sessions(), connections_, 2 * replica.config.election_timeout_ns,
-               replica.config.session_timeout_ns),
+               replica.config.session_timeout_ns, arena),
       overload_(arena, queues.channel_slot_count),
       request_interval_(queues.request_interval) {}
 
@@ -74,13 +74,14 @@ std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index, I
   confirmed_index_ = confirmed_index;
   durable_index_ = durable_index;
   if (overload_term_ == 0) update_wall_clock_lag();  // So that it precedes the first command.
+  evictor_.begin_cycle();
   std::size_t request_count = 0;
   for (RecordQueue* queue : queues_) request_count += admit_from_queue(*queue);
   balancer_.finish_cycle();
   if (replies_.get_awaited_voter_id() != 0) replies_.abort_overdue_commands(now_ns);
   if (replies_.get_awaited_time_ns() != 0 && is_serving()) append_awaited_entry();
   update_overload();
-  return request_count + drain_overdue_timers();
+  return request_count + continue_session_scans() + drain_overdue_timers();
 }
 
 std::size_t Admission::admit_from_queue(RecordQueue& queue) {

@@ -95,7 +95,10 @@ class Admission {
   Index close_session(Session& session);
   // Appends a lag record if one is due.
   void update_wall_clock_lag();
+  void schedule_expiry_visits();
   void expire_sessions();
+  // Advances the scans for expired and for abandoned sessions by a bounded number of slots. Returns a work count.
+  std::size_t continue_session_scans();
   void advance_log_time();
   // Appends the no-op that the first deferred query needs, or refuses that query if no entry fits.
   void append_awaited_entry();
@@ -147,6 +150,7 @@ class Admission {
   Index timer_last_index_ = 0;
   TimerPacer timer_pacer_;
   std::size_t expiry_cursor_ = 0;
+  std::size_t due_expiry_visit_count_ = 0;
 };
 
 }  // namespace flatlog

@@ -16,6 +16,7 @@ void Admission::run_timers() {
   check_session_skip();                         // So that a registration finds a recent poll.
   if (check_space(0) != Reason::kNone) return;  // The followers' reserve is for elections too.
   update_wall_clock_lag();
+  schedule_expiry_visits();
   expire_sessions();
   advance_log_time();
 }
@@ -71,13 +72,29 @@ void Admission::update_wall_clock_lag() {
 }
 
 // Visits the whole table about eight times per timeout.
+void Admission::schedule_expiry_visits() {
+  const Config& config = replica_.config;
+  const std::size_t slot_count = state_.get_sessions().get_table_slots().size();
+  due_expiry_visit_count_ =
+      std::min(slot_count, 1 + slot_count * 8 * config.heartbeat_interval_ns / config.session_timeout_ns);
+}
+
+std::size_t Admission::continue_session_scans() {
+  if (due_expiry_visit_count_ == 0 && !evictor_.is_scanning()) return 0;
+  if (!is_serving() || check_space(0) != Reason::kNone) return 0;
+  expire_sessions();
+  evictor_.continue_scan(raft_.get_running_time_ns(), [this](Session& session) { adopt_idle_session(session); });
+  return 1;
+}
+
 void Admission::expire_sessions() {
   const Config& config = replica_.config;
   const std::span<Session> table = state_.get_sessions().get_table_slots();
-  const std::size_t visit_count =
-      std::min(table.size(), 1 + table.size() * 8 * config.heartbeat_interval_ns / config.session_timeout_ns);
+  const std::size_t visit_count = std::min(due_expiry_visit_count_, SessionEvictor::kMaxVisitsPerCycle);
   for (std::size_t count = 0; count < visit_count && raft_.has_room_for(0); ++count) {
-    Session& session = table[expiry_cursor_++ % table.size()];
+    --due_expiry_visit_count_;
+    Session& session = table[expiry_cursor_];
+    expiry_cursor_ = (expiry_cursor_ + 1) % table.size();
     if (session.replicated.id == 0) continue;
     adopt_idle_session(session);
     // A leader that does not serve, as in a dispute, refuses keep-alives.

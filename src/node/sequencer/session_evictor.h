@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "base/fixed_queue.h"
 #include "node/frontend/connection_table.h"
 #include "session/session_table.h"
 
@@ -12,11 +13,15 @@ namespace flatlog {
 // Times are Raft::get_running_time_ns. Closing a session is always safe: its client gets kSessionExpired.
 class SessionEvictor {
  public:
+  // A cycle of the sequencer visits this many table slots in vain, each with a cache miss. Later cycles continue.
+  static constexpr std::size_t kMaxVisitsPerCycle = 256;
+
   // A session is abandoned after `reconnect_timeout_ns` without a connection, or after half of `session_timeout_ns`
   // without a request, which is two missed keep-alives.
   SessionEvictor(const SessionTable& sessions, const ConnectionTable& connections, Nanoseconds reconnect_timeout_ns,
-                 Nanoseconds session_timeout_ns)
-      : table_(sessions.get_table_slots()),
+                 Nanoseconds session_timeout_ns, Arena& arena)
+      : sessions_(sessions),
+        candidates_(arena, kMaxCandidateCount),
         connections_(connections),
         reconnect_timeout_ns_(reconnect_timeout_ns),
         session_timeout_ns_(session_timeout_ns) {}
@@ -36,22 +41,65 @@ class SessionEvictor {
   void record_not_serving(Nanoseconds now_ns) { not_serving_time_ns_ = now_ns; }
   [[nodiscard]] Nanoseconds get_not_serving_time() const { return not_serving_time_ns_; }
 
-  // Returns null if no session is abandoned. Calls `adopt_session` on each one before it reads the leader's view.
+  // Returns null if no abandoned session is found in this cycle; the scan then continues for the client's retry. Calls
+  // `adopt_session` on each session before it reads the leader's view.
   template <typename AdoptSession>
   Session* find_abandoned_session(Nanoseconds now_ns, const AdoptSession& adopt_session) {
-    if (now_ns < next_scan_ns_) return nullptr;
-    for (std::size_t count = 0; count < table_.size(); ++count) {
-      Session& session = table_[cursor_++ % table_.size()];
-      if (session.replicated.id == 0) continue;
-      adopt_session(session);
-      if (is_abandoned(session, now_ns)) return &session;
+    while (!candidates_.empty()) {
+      Session& session = sessions_.get_table_slots()[candidates_.pop()];
+      if (check_slot(session, now_ns, adopt_session)) return &session;
     }
-    next_scan_ns_ = now_ns + reconnect_timeout_ns_ / kScansPerTimeout;
-    return nullptr;
+    if (unvisited_count_ == 0 && now_ns >= next_scan_ns_) {
+      unvisited_count_ = sessions_.get_table_slots().size();
+      has_found_session_ = false;
+    }
+    return scan_slots(now_ns, adopt_session);
   }
+
+  [[nodiscard]] bool is_scanning() const { return unvisited_count_ != 0; }
+
+  // Uses the rest of this cycle's visits to collect abandoned sessions for later registrations.
+  template <typename AdoptSession>
+  void continue_scan(Nanoseconds now_ns, const AdoptSession& adopt_session) {
+    while (candidates_.size() < kMaxCandidateCount) {
+      if (scan_slots(now_ns, adopt_session) == nullptr) return;
+      candidates_.push(cursor_ - 1);
+    }
+    unvisited_count_ = 0;
+  }
+
+  void begin_cycle() { cycle_visit_count_ = 0; }
 
  private:
   static constexpr int kScansPerTimeout = 16;  // Bounds the cost of refused registrations.
+  // The smallest windows that make room for the largest one.
+  static constexpr std::size_t kMaxCandidateCount = kMaxWindowSize / SessionTable::kPageSlotCount;
+
+  // Returns the scan's next abandoned session, or null at its end or at the limit of the cycle.
+  template <typename AdoptSession>
+  Session* scan_slots(Nanoseconds now_ns, const AdoptSession& adopt_session) {
+    const std::span<Session> table = sessions_.get_table_slots();
+    for (; unvisited_count_ != 0 && cycle_visit_count_ < kMaxVisitsPerCycle; ++cycle_visit_count_) {
+      if (cursor_ >= table.size()) cursor_ = 0;
+      Session& session = table[cursor_++];
+      --unvisited_count_;
+      if (check_slot(session, now_ns, adopt_session)) {
+        has_found_session_ = true;
+        return &session;
+      }
+      if (unvisited_count_ == 0 && !has_found_session_)
+        next_scan_ns_ = now_ns + reconnect_timeout_ns_ / kScansPerTimeout;
+    }
+    return nullptr;
+  }
+
+  // Returns whether the slot has an abandoned session.
+  template <typename AdoptSession>
+  bool check_slot(Session& session, Nanoseconds now_ns, const AdoptSession& adopt_session) const {
+    if (session.replicated.id == 0) return false;
+    adopt_session(session);
+    return is_abandoned(session, now_ns);
+  }
 
   bool is_abandoned(Session& session, Nanoseconds now_ns) const {
     if (session.admitted_mark == Session::kClosingMark) return false;
@@ -66,12 +114,16 @@ class SessionEvictor {
     return now_ns - std::max(session.disconnect_time_ns, not_serving_time_ns_) >= reconnect_timeout_ns_;
   }
 
-  std::span<Session> table_;
+  const SessionTable& sessions_;
+  FixedQueue<std::size_t> candidates_;  // Slots whose sessions were abandoned when the scan visited them.
   const ConnectionTable& connections_;
   Nanoseconds not_serving_time_ns_ = 0;
   Nanoseconds reconnect_timeout_ns_;
   Nanoseconds session_timeout_ns_;
   std::size_t cursor_ = 0;
+  std::size_t unvisited_count_ = 0;  // Of the current scan.
+  std::size_t cycle_visit_count_ = 0;
+  bool has_found_session_ = false;  // In the current scan.
   Nanoseconds next_scan_ns_ = 0;
 };
 

@@ -103,5 +103,47 @@ TEST_F(SessionEvictionScenario, CloseFreesItsSlotWhileARegistrationIsInFlight) {
   for (int count = 0; count < 3; ++count) EXPECT_EQ(client.receive_reply().header.status, Status::kOk);
 }
 
+// More sessions than one cycle of the sequencer visits.
+class LargeSessionTableScenario : public Scenario {
+ protected:
+  static constexpr std::size_t kSessionCount = 1000;
+
+  void start_with_timeout(Nanoseconds session_timeout_ns) {
+    options_.config.max_sessions = kSessionCount;
+    options_.config.max_window_slots = 128 * kSessionCount;
+    options_.config.session_timeout_ns = session_timeout_ns;
+    options_.config.segment_size_bytes = options_.config.ring_size_bytes = kMebibyte;
+    start_cluster(options_);
+  }
+
+  static void register_sessions(RawClient& client, std::size_t count) {
+    for (std::size_t number = 0; number < count; ++number) ASSERT_NE(client.register_session(), 0);
+  }
+
+  ClusterOptions options_{.replica_count = 1};
+};
+
+TEST_F(LargeSessionTableScenario, RetriedRegistrationEvictsTheOnlyAbandonedSession) {
+  start_with_timeout(600 * kSecond);
+  RawClient client(get_cluster(), 1);
+  register_sessions(client, kSessionCount - 2);
+  ASSERT_NE(RawClient(get_cluster(), 1).register_session(), 0);
+  advance_time(3 * options_.config.election_timeout_ns);
+  EXPECT_EQ(client.register_session(), 0);
+  advance_time(100 * kMillisecond);
+  EXPECT_NE(client.register_session(), 0);
+}
+
+TEST_F(LargeSessionTableScenario, ExpiryKeepsPaceWithAShortTimeout) {
+  constexpr Nanoseconds kTimeoutNs = 2 * kSecond;
+  options_.config.heartbeat_interval_ns = kTimeoutNs / 8;  // The whole table is due at each timer.
+  options_.config.election_timeout_ns = options_.config.recovery_timeout_ns = kTimeoutNs / 2;
+  start_with_timeout(kTimeoutNs);
+  RawClient client(get_cluster(), 1);
+  register_sessions(client, kSessionCount - 1);
+  advance_time(kTimeoutNs + 2 * options_.config.heartbeat_interval_ns + 50 * kMillisecond);
+  EXPECT_LE(get_status(1).session_count, 1);
+}
+
 }  // namespace
 }  // namespace flatlog
