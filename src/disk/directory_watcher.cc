@@ -18,6 +18,8 @@ namespace {
 using enum FileEvent::Type;
 
 constexpr std::size_t kMaxEventBytes = 2 * sizeof(inotify_event) + NAME_MAX + 1;  // With padding.
+constexpr std::uint32_t kWriteMask = IN_MODIFY | IN_CLOSE_WRITE | IN_EXCL_UNLINK;
+constexpr std::uint32_t kNameMask = IN_DELETE | IN_MOVED_FROM | IN_MOVED_TO;
 // A leftover link keeps the prefix of its file's name, so every version takes it for one of its own files.
 constexpr const char* kLinkSuffix = ".open";
 
@@ -61,12 +63,17 @@ FileDescriptor DirectoryWatcher::open_own_file(const FileDescriptor& directory, 
 }
 
 void DirectoryWatcher::start_watching() {
-  constexpr std::uint32_t kMask = IN_MODIFY | IN_CLOSE_WRITE | IN_EXCL_UNLINK;
-  if (descriptor_.is_open() && inotify_add_watch(descriptor_.get(), path_.c_str(), kMask) >= 0) return;
+  if (descriptor_.is_open()) watch_id_ = inotify_add_watch(descriptor_.get(), path_.c_str(), kWriteMask);
+  if (watch_id_ >= 0) return;
   log_message(LogLevel::kWarning,
               "cannot watch {}: {}; an overwritten file is found only by the periodic check, so raise "
               "fs.inotify.max_user_instances or max_user_watches",
               path_.native(), descriptor_.is_open() ? describe_errno(errno) : "no inotify instance");
+}
+
+// The id differs if the path now leads to another directory.
+bool DirectoryWatcher::try_watch_names() {
+  return watch_id_ >= 0 && inotify_add_watch(descriptor_.get(), path_.c_str(), kWriteMask | kNameMask) == watch_id_;
 }
 
 std::optional<FileEvent> DirectoryWatcher::poll_file_event() {
@@ -87,6 +94,7 @@ std::optional<FileEvent> DirectoryWatcher::take_event() {
   const auto name_bytes = load_struct<std::uint32_t>(unread_events_.subspan(offsetof(inotify_event, len)));
   const std::string_view name = read_name(unread_events_.subspan(sizeof(inotify_event), name_bytes));
   unread_events_ = unread_events_.subspan(sizeof(inotify_event) + name_bytes);
+  if ((mask & kNameMask) != 0) return FileEvent{kNameChange, name};
   if (!has_own_events_) return FileEvent{(mask & IN_CLOSE_WRITE) != 0 ? kExternalClose : kExternalWrite, name};
   // This process closes no file that is monitored, so a close stands for the writes that were taken for its own.
   if ((mask & IN_MODIFY) != 0) return std::nullopt;

@@ -22,6 +22,7 @@ class DirectoryWatcher final : public ExternalWriteDetector {
   FileDescriptor open_own_file(const FileDescriptor& directory, const std::string& name, int flags);
 
   void start_watching() override;
+  [[nodiscard]] bool try_watch_names() override;
   [[nodiscard]] std::optional<FileEvent> poll_file_event() override;
 
  private:
@@ -30,6 +31,7 @@ class DirectoryWatcher final : public ExternalWriteDetector {
 
   std::filesystem::path path_;
   FileDescriptor descriptor_;
+  int watch_id_ = -1;
   std::mutex link_mutex_;
   std::atomic<bool> has_own_events_ = false;  // A file is open under its name, because it could not be linked.
   std::array<std::byte, 4096> buffer_{};

@@ -167,6 +167,7 @@ class LinuxDisk final : public Disk, public ExternalWriteDetector {
   void start_watching() override {
     if (watcher_) watcher_->start_watching();
   }
+  [[nodiscard]] bool try_watch_names() override { return watcher_ && watcher_->try_watch_names(); }
   [[nodiscard]] std::optional<FileEvent> poll_file_event() override {
     return watcher_ ? watcher_->poll_file_event() : std::nullopt;
   }

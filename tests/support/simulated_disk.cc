@@ -133,6 +133,7 @@ std::vector<std::string> SimulatedDisk::list_files() const {
 }
 
 std::optional<std::uint64_t> SimulatedDisk::find_file_size(const std::string& name, const File& file) const {
+  ++lookup_count_;
   const auto entry = directory_.find(name);
   if (entry == directory_.end() || entry->second != dynamic_cast<const SimulatedFile&>(file).get_inode()) {
     return std::nullopt;
@@ -143,7 +144,17 @@ std::optional<std::uint64_t> SimulatedDisk::find_file_size(const std::string& na
 void SimulatedDisk::delete_file(const std::string& name) {
   directory_.erase(name);
   durable_directory_.erase(name);
+  record_name_change(name);
+}
+
+void SimulatedDisk::record_name_change(const std::string& name) {
   ++directory_version_;
+  if (is_watching_names_) file_events_.push_back({FileEvent::Type::kNameChange, *changed_names_.insert(name).first});
+}
+
+void SimulatedDisk::start_watching() {
+  file_events_.clear();
+  is_watching_names_ = false;
 }
 
 void SimulatedDisk::overwrite_file(const std::string& name, const std::vector<std::byte>& content) {
@@ -172,7 +183,8 @@ void SimulatedDisk::rename_file(const std::string& old_name, const std::string& 
   const auto node = directory_.extract(old_name);
   if (node.empty()) throw_error("cannot rename {}/{}: the file does not exist", get_path(), old_name);
   directory_[new_name] = node.mapped();
-  ++directory_version_;
+  record_name_change(old_name);
+  record_name_change(new_name);
   directory_changes_.push_back({old_name, new_name, node.mapped()});
 }
 

@@ -30,6 +30,7 @@ struct SimulatedDiskOptions {
   // Each operation takes a uniformly drawn time. With 0, blocking calls do not call Clock::sleep_for.
   Nanoseconds min_latency_ns = 0;
   Nanoseconds max_latency_ns = 0;
+  bool can_watch_names = true;
 };
 
 // The contents of one file.
@@ -60,7 +61,8 @@ class SimulatedDisk final : public Disk, public ExternalWriteDetector {
   void rename_file(const std::string& old_name, const std::string& new_name) override;
   void sync_directory() override;
   std::unique_ptr<WriteQueue> create_write_queue(std::size_t depth) override;
-  void start_watching() override { file_events_.clear(); }
+  void start_watching() override;
+  [[nodiscard]] bool try_watch_names() override { return is_watching_names_ = options_.can_watch_names; }
   [[nodiscard]] std::optional<FileEvent> poll_file_event() override;
 
   // ---- Completions ----
@@ -119,10 +121,12 @@ class SimulatedDisk final : public Disk, public ExternalWriteDetector {
   void delete_file(const std::string& name);
   // Durably replaces the content of the existing inode, as `cp` and `truncate` do.
   void overwrite_file(const std::string& name, const std::vector<std::byte>& content);
-  // No other method causes an event. `event.name` must stay valid.
+  // Only a change of a name causes an event by itself. `event.name` must stay valid.
   void add_file_event(const FileEvent& event) { file_events_.push_back(event); }
 
   [[nodiscard]] std::uint64_t get_read_bytes() const { return read_bytes_; }
+  // The calls of find_file_size.
+  [[nodiscard]] std::uint64_t get_lookup_count() const { return lookup_count_; }
 
  private:
   class SimulatedFile;
@@ -155,6 +159,7 @@ class SimulatedDisk final : public Disk, public ExternalWriteDetector {
   void wait_for_device();
   void write_cache(SimulatedInode& inode, std::uint64_t offset, Bytes bytes);
   void flush_range(SimulatedInode& inode, std::uint64_t offset, std::size_t size_bytes) const;
+  void record_name_change(const std::string& name);
 
   Clock& clock_;
   SimulatedDiskOptions options_;
@@ -164,6 +169,9 @@ class SimulatedDisk final : public Disk, public ExternalWriteDetector {
   std::vector<DirectoryChange> directory_changes_;
   std::vector<QueuedWrite> queued_writes_;
   std::deque<FileEvent> file_events_;
+  std::set<std::string> changed_names_;  // Holds the names of file_events_.
+  bool is_watching_names_ = false;
+  mutable std::uint64_t lookup_count_ = 0;
   std::function<void()> operation_hook_;
   std::function<void(Bytes)> flush_hook_;
   std::uint64_t operations_until_crash_ = 0;

@@ -1,7 +1,9 @@
 #include "storage/log/segment_set.h"
 
 #include <algorithm>
+#include <charconv>
 #include <mutex>
+#include <ranges>
 
 #include "base/progress_log.h"
 #include "storage/files.h"
@@ -27,7 +29,8 @@ SegmentSet::SegmentSet(Disk& disk, const DirectoryIdentity& identity, std::size_
     : disk_(disk),
       block_size_bytes_(identity.block_size_bytes),
       segment_size_bytes_(identity.segment_size_bytes),
-      salt_(identity.salt) {
+      salt_(identity.salt),
+      sequence_index_(segment_count) {
   for (std::size_t number = 0; number < segment_count; ++number)
     segments_.emplace_back().name = get_segment_name(number);
 }
@@ -49,6 +52,19 @@ void SegmentSet::load_headers() {
   for (Segment& segment : segments_) {
     if (segment.file && !segment.is_header_intact) load_later_header(segment);
   }
+  rebuild_sequence_index();
+}
+
+// Of two files with one sequence, the first one counts.
+void SegmentSet::rebuild_sequence_index() {
+  for (const Segment& segment : std::views::reverse(segments_)) {
+    if (segment.sequence != kNoSequence) sequence_index_[segment.sequence % sequence_index_.size()] = &segment;
+  }
+}
+
+void SegmentSet::assign_sequence(Segment& segment, std::uint64_t sequence) {
+  segment.sequence = sequence;
+  sequence_index_[sequence % sequence_index_.size()] = &segment;
 }
 
 // A snapshot may cover the batches before the first intact header. A free segment can have leftovers with the sequence
@@ -112,6 +128,7 @@ void SegmentSet::retain_segments(std::uint64_t first_sequence, std::uint64_t end
       segment.set_contents(kNoSequence, kNoIndex);
     }
   }
+  rebuild_sequence_index();
 }
 
 void SegmentSet::prepare_free_segments(const StorageOptions& options) {
@@ -154,8 +171,17 @@ void SegmentSet::sync_files() {
   }
 }
 
+std::optional<std::size_t> SegmentSet::find_file_number(std::string_view name) const {
+  const std::string_view digits = name.substr(name.rfind('-') + 1);
+  std::size_t number = segments_.size();
+  std::from_chars(std::to_address(digits.begin()), std::to_address(digits.end()), number);
+  return number < segments_.size() && segments_[number].name == name ? std::optional(number) : std::nullopt;
+}
+
 const Segment* SegmentSet::find_segment(LogPosition position) const {
   const std::uint64_t sequence = position / segment_size_bytes_;
+  const Segment* indexed = sequence_index_[sequence % sequence_index_.size()];
+  if (indexed != nullptr && indexed->sequence == sequence) return indexed;
   for (const Segment& segment : segments_) {
     if (segment.sequence == sequence) return &segment;
   }

@@ -7,6 +7,8 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
+#include <vector>
 
 #include "storage/disk_format.h"
 #include "storage/storage.h"
@@ -73,7 +75,12 @@ class SegmentSet {
   [[nodiscard]] std::deque<Segment>& get_segments() { return segments_; }
   [[nodiscard]] const std::deque<Segment>& get_segments() const { return segments_; }
 
-  // Returns null if no segment holds `position`.
+  // For the log writer. Makes `segment` the one that find_segment returns for `sequence`.
+  void assign_sequence(Segment& segment, std::uint64_t sequence);
+
+  // Returns nullopt if no segment has `name`.
+  [[nodiscard]] std::optional<std::size_t> find_file_number(std::string_view name) const;
+  // Returns null if no segment holds `position`. It finds a retained or allocated segment in constant time.
   [[nodiscard]] const Segment* find_segment(LogPosition position) const;
   [[nodiscard]] std::uint64_t get_oldest_sequence() const;
   // Returns the lowest first_index above `index`, or kNoIndex.
@@ -96,6 +103,7 @@ class SegmentSet {
 
  private:
   [[nodiscard]] std::optional<BatchHeader> find_intact_header(const Segment& segment, std::uint64_t end_offset) const;
+  void rebuild_sequence_index();
   void load_later_header(Segment& segment) const;
   void write_whole_file(Segment& segment, const StorageOptions& options);
 
@@ -104,6 +112,8 @@ class SegmentSet {
   std::size_t segment_size_bytes_;
   std::uint64_t salt_;
   std::deque<Segment> segments_;
+  // By sequence modulo the size: a segment that has or had such a sequence, or null.
+  std::vector<std::atomic<const Segment*>> sequence_index_;
   mutable FirstHeaderLock first_header_lock_;
 };
 

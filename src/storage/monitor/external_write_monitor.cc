@@ -23,8 +23,11 @@ bool is_event_of_file(const FileEvent& event, std::string_view name) {
 }  // namespace
 
 ExternalWriteMonitor::ExternalWriteMonitor(const StorageOptions& options, const StorageDevices& devices,
-                                           const SnapshotSlots& snapshots)
-    : log_disk_(devices.log_disk), transfer_size_bytes_(options.transfer_size_bytes), snapshots_(snapshots) {
+                                           const SnapshotSlots& snapshots, NameCallback on_name_change)
+    : log_disk_(devices.log_disk),
+      on_name_change_(std::move(on_name_change)),
+      transfer_size_bytes_(options.transfer_size_bytes),
+      snapshots_(snapshots) {
   for (Disk* disk : {&devices.log_disk, &devices.snapshot_disk}) {
     auto* detector = dynamic_cast<ExternalWriteDetector*>(disk);
     if (detector != nullptr && std::ranges::count(detectors_, detector) == 0) detectors_.push_back(detector);
@@ -42,12 +45,18 @@ void ExternalWriteMonitor::start_monitoring(const MetadataFile& metadata, const 
   segments_ = &segments;
   segment_states_ = std::vector<FileState>(segments.get_segments().size());
   durable_position_ = durable_position;
+  auto* detector = dynamic_cast<ExternalWriteDetector*>(&log_disk_);
+  is_watching_names_ = detector != nullptr && detector->try_watch_names();
   poll_events(durable_position, durable_position);
 }
 
 void ExternalWriteMonitor::poll_events(LogPosition durable_position, LogPosition submitted_position) {
   for (ExternalWriteDetector* detector : detectors_) {
     while (const std::optional<FileEvent> event = detector->poll_file_event()) {
+      if (event->type == kNameChange) {
+        on_name_change_(event->name);
+        continue;
+      }
       record_snapshot_event(*event);
       record_segment_event(*event, submitted_position);
       if (is_event_of_file(*event, HostRecord::kFileName)) has_host_file_event_ = true;
@@ -74,17 +83,23 @@ void ExternalWriteMonitor::record_event(FileState& file, FileEvent::Type type) {
 }
 
 void ExternalWriteMonitor::record_segment_event(const FileEvent& event, LogPosition submitted_position) {
-  for (std::size_t number = 0; const Segment& segment : segments_->get_segments()) {
-    FileState& state = segment_states_[number++];
-    if (!is_event_of_file(event, segment.name)) continue;
-    const std::uint64_t sequence = segment.sequence;
-    const bool is_active =
-        sequence != kNoSequence && sequence >= durable_position_ / segments_->get_segment_size_bytes();
-    if (is_active && event.type == kExternalWrite) {
-      unverified_end_position_ = std::max(unverified_end_position_, submitted_position);
-    }
-    record_event(state, event.type);
+  if (const std::optional<std::size_t> number = segments_->find_file_number(event.name)) {
+    record_segment_event(*number, event.type, submitted_position);
   }
+  if (!event.name.empty()) return;
+  for (std::size_t number = 0; number < segment_states_.size(); ++number) {
+    record_segment_event(number, event.type, submitted_position);
+  }
+}
+
+void ExternalWriteMonitor::record_segment_event(std::size_t file_number, FileEvent::Type type,
+                                                LogPosition submitted_position) {
+  const std::uint64_t sequence = segments_->get_segments()[file_number].sequence;
+  const bool is_active = sequence != kNoSequence && sequence >= durable_position_ / segments_->get_segment_size_bytes();
+  if (is_active && type == kExternalWrite) {
+    unverified_end_position_ = std::max(unverified_end_position_, submitted_position);
+  }
+  record_event(segment_states_[file_number], type);
 }
 
 void ExternalWriteMonitor::record_snapshot_event(const FileEvent& event) {

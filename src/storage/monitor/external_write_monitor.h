@@ -23,12 +23,19 @@ struct DurableExtent {
 // Tracks which files other processes have written, and verifies their content.
 class ExternalWriteMonitor {
  public:
-  ExternalWriteMonitor(const StorageOptions& options, const StorageDevices& devices, const SnapshotSlots& snapshots);
+  // Gets each name that was removed or renamed in the log's directory, from start_monitoring and poll_events.
+  using NameCallback = std::function<void(std::string_view name)>;
+
+  ExternalWriteMonitor(const StorageOptions& options, const StorageDevices& devices, const SnapshotSlots& snapshots,
+                       NameCallback on_name_change);
 
   // Precedes the first read of recovery.
   void start_watching();
   // Precedes the calls below but get_write_count. Precondition: all files are open.
   void start_monitoring(const MetadataFile& metadata, const SegmentSet& segments, LogPosition durable_position);
+
+  // Whether, since start_monitoring, no change of a name escapes both on_name_change and get_write_count.
+  [[nodiscard]] bool is_watching_names() const { return is_watching_names_; }
 
   // The disk thread. The log is durable up to `durable_position`, and submitted up to `submitted_position`. Does not
   // allocate.
@@ -67,6 +74,7 @@ class ExternalWriteMonitor {
 
   void record_event(FileState& file, FileEvent::Type type);
   void record_segment_event(const FileEvent& event, LogPosition submitted_position);
+  void record_segment_event(std::size_t file_number, FileEvent::Type type, LogPosition submitted_position);
   void record_snapshot_event(const FileEvent& event);
   // These two return whether the file is usable, after the repairs that need no other thread.
   bool check_metadata(const DurableExtent& extent);
@@ -81,8 +89,10 @@ class ExternalWriteMonitor {
                                          const PaceCallback& pace) const;
   [[nodiscard]] MetadataState read_metadata_state(std::uint64_t min_sequence) const;
 
-  const Disk& log_disk_;
+  Disk& log_disk_;
   std::vector<ExternalWriteDetector*> detectors_;
+  NameCallback on_name_change_;
+  bool is_watching_names_ = false;
   std::size_t transfer_size_bytes_;
   const SnapshotSlots& snapshots_;
   const std::array<std::string, kSnapshotSlotCount> snapshot_names_{get_snapshot_name(0), get_snapshot_name(1)};

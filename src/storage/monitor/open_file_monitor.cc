@@ -31,16 +31,27 @@ void OpenFileMonitor::start_monitoring(const MetadataFile& metadata, const Segme
   last_probe_.store(make_probe(last_batch));
   store_segment_probe(last_batch);
   external_writes_.start_monitoring(metadata, segments, last_batch.get_end_position());
+  if (find_missing_file() != nullptr) ++failure_count_;  // An earlier change has caused no event.
 }
 
-// The lookup of one full path covers the directory and all above it. The other names can change only with the version.
+void OpenFileMonitor::check_changed_name(std::string_view name) {
+  const std::optional<std::size_t> number = segments_->find_file_number(name);
+  if (number ? !check_segment(segments_->get_segments()[*number]) : name == metadata_name_ && !check_metadata()) {
+    ++failure_count_;
+  }
+}
+
+// The lookup of one full path covers the directory and all above it. The other names can change only with an event, or
+// on a host that has no inotify watch left, with the directory's version.
 void OpenFileMonitor::check_names(const BatchHeader& header) {
   if (segment_ == nullptr || segment_->sequence != header.position / segments_->get_segment_size_bytes()) {
     segment_ = segments_->find_segment(header.position);
     CHECK(segment_ != nullptr);
   }
+  if (!check_segment(*segment_)) ++failure_count_;
+  if (external_writes_.is_watching_names()) return;
   const std::uint64_t version = disk_.get_directory_version();
-  if (check_segment(*segment_) && (version == checked_directory_version_ || find_missing_file() == nullptr)) {
+  if (version == checked_directory_version_ || find_missing_file() == nullptr) {
     checked_directory_version_ = version;
   } else {
     ++failure_count_;

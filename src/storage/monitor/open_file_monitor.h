@@ -17,7 +17,8 @@ namespace flatlog {
 class OpenFileMonitor {
  public:
   OpenFileMonitor(const StorageOptions& options, const StorageDevices& devices, const SnapshotSlots& snapshots)
-      : disk_(devices.log_disk), external_writes_(options, devices, snapshots) {}
+      : disk_(devices.log_disk),
+        external_writes_(options, devices, snapshots, [this](std::string_view name) { check_changed_name(name); }) {}
 
   // Precedes the first read of recovery.
   void start_watching() { external_writes_.start_watching(); }
@@ -28,7 +29,8 @@ class OpenFileMonitor {
 
   // ---- The disk thread, before it reports a write. These do not allocate. ----
 
-  // Checks that the names of the files still lead to them. Call for each batch, at most shortly before it completes.
+  // Checks that the path of the batch's file still leads to it. Call for each batch, at most shortly before it
+  // completes.
   void check_names(const BatchHeader& header);
   // `submitted_position` is the end of the last batch that was submitted.
   void check_after_batch(const BatchHeader& header, LogPosition submitted_position);
@@ -79,6 +81,7 @@ class OpenFileMonitor {
   bool check_file(const std::string& name, const File& file, std::uint64_t size_bytes);
   bool check_metadata() { return check_file(metadata_name_, metadata_->get_file(), metadata_->get_size_bytes()); }
   bool check_segment(const Segment& segment);
+  void check_changed_name(std::string_view name);
   // These return the name of a file, or null.
   const std::string* find_missing_file();
   [[nodiscard]] const std::string* find_overwritten_segment(const BatchProbe& probe) const;
@@ -103,7 +106,7 @@ class OpenFileMonitor {
 
   alignas(kCacheLineBytes) Seqlock<BatchProbe> last_probe_;  // The last durable batch.
   const Segment* segment_ = nullptr;                         // That of last_probe_.
-  std::optional<std::uint64_t> checked_directory_version_;
+  std::optional<std::uint64_t> checked_directory_version_;   // Only while names cause no events.
 };
 
 }  // namespace flatlog

@@ -113,6 +113,24 @@ TEST(FileEventTest, NamesOnlyTheFilesThatAnotherProcessWrites) {
   EXPECT_THAT(collect_names("for n in $(seq 300); do echo text > $n; done"), testing::SizeIs(300));
 }
 
+TEST(FileEventTest, RemovedAndRenamedNamesAreReportedOnRequest) {
+  const TestDirectory directory;
+  const fs::path& path = directory.get_path();
+  const auto disk = open_linux_disk(path, {.allow_volatile_storage = true});
+  auto& detector = dynamic_cast<ExternalWriteDetector&>(*disk);
+  detector.start_watching();
+  const std::array files{disk->open_file("removed"), disk->open_file("renamed"), disk->open_file("replaced")};
+  ASSERT_TRUE(detector.try_watch_names());
+  fs::remove(path / "removed");
+  fs::rename(path / "renamed", path / "replaced");
+  std::vector<std::string> names;
+  while (const auto event = detector.poll_file_event()) {
+    EXPECT_EQ(event->type, FileEvent::Type::kNameChange);
+    names.emplace_back(event->name);
+  }
+  EXPECT_THAT(names, testing::ElementsAre("removed", "renamed", "replaced"));
+}
+
 // Writes a file through a Disk and through another descriptor. Without hard links, only the close is reported.
 void expect_only_external_events(const fs::path& path, bool has_hard_links) {
   const auto disk = open_linux_disk(path, {.allow_volatile_storage = true});

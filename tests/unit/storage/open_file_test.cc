@@ -33,6 +33,42 @@ TEST_F(OpenFileTest, NextWriteReportsAnotherDeletedSegment) {
   expect_report_with_next_write();
 }
 
+TEST_F(OpenFileTest, NextWriteReportsDeletedMetadata) {
+  disk.delete_file("metadata");
+  expect_report_with_next_write();
+}
+
+TEST_F(OpenFileTest, NextWriteReportsAReplacedSegment) {
+  disk.open_file("notes");
+  disk.rename_file("notes", "segment-0003");
+  expect_report_with_next_write();
+}
+
+TEST_F(OpenFileTest, ChangesOfOtherNamesCauseNoLookup) {
+  const auto count_lookups_of_write = [&] {
+    const std::uint64_t previous_count = disk.get_lookup_count();
+    commit_batches(1);
+    return disk.get_lookup_count() - previous_count;
+  };
+  const std::uint64_t usual_count = count_lookups_of_write();
+  for (const char* name : {"metadata.archive.open", "segment-0001.open", "segment-1", "segment-0004", "-", "2"}) {
+    disk.open_file(name);
+    disk.delete_file(name);
+  }
+  EXPECT_EQ(count_lookups_of_write(), usual_count);
+  EXPECT_FALSE(get_writer().has_deleted_file());
+}
+
+TEST(UnwatchedDirectoryTest, NextWriteReportsAnotherDeletedSegment) {
+  StorageHarness harness(kSmallStorageOptions, {.can_watch_names = false});
+  harness.start_verified();
+  harness.commit_batches(1);
+  ASSERT_FALSE(harness.get_writer().has_deleted_file());
+  harness.disk.delete_file("segment-0003");
+  harness.commit_batches(1);
+  EXPECT_TRUE(harness.get_writer().has_deleted_file());
+}
+
 TEST_F(OpenFileTest, MetadataWriteReportsItsDeletedFile) {
   disk.delete_file("metadata");
   save_hard_state();
