@@ -73,6 +73,7 @@ TEST(DisasterTest, RecoverBuildsClusterFromTheBestOfTwoSurvivors) {
   cluster.get_nodes().kill_node(lagging_id);
   const ReplicaId current_id = cluster.find_follower();
   const std::uint64_t deposit_count = early_count + run_deposits(cluster, 2 * kLogWrapDepositCount);
+  const PortRange ports = claim_port_range();
   const Arguments arguments = {"recover",
                                "--survivors",
                                fmt::format("{},{}", lagging_id, current_id),
@@ -81,7 +82,7 @@ TEST(DisasterTest, RecoverBuildsClusterFromTheBestOfTwoSurvivors) {
                                "--replicas",
                                "3",
                                "--base-port",
-                               "0",
+                               fmt::to_string(ports.base_port),
                                "--lost-replicas",
                                format_other_ids(cluster, {lagging_id, current_id})};
   EXPECT_THAT(cluster.run_command(arguments), FailsWith("has not lost its majority"));

@@ -137,10 +137,11 @@ TEST(InitTest, PrintedMemoryCoversTheBudgetOfServe) {
     return std::regex_search(text, match, std::regex(pattern)) ? std::stod(match[1]) : 0;
   };
   const TemporaryDirectory directory;
+  const PortRange ports = claim_port_range();
   const CommandResult result =
       run_flatlog({"init", "--directory", directory.get_path(), "--replicas", "1", "--hosts", "localhost",
-                   "--base-port", "0", "--set", "state_machine=sequencer", "--set", "thread_mode=compact", "--set",
-                   "ring_size_mib=16", "--set", "max_window_slots=1024"});
+                   "--base-port", fmt::to_string(ports.base_port), "--set", "state_machine=sequencer", "--set",
+                   "thread_mode=compact", "--set", "ring_size_mib=16", "--set", "max_window_slots=1024"});
   ASSERT_THAT(result, Succeeds());
   FlatlogProcess server({"serve", "--config", directory.get_path() / "cluster.toml", "--replica", "1", "--json"});
   server.wait_for_output("consumers up to");
