@@ -140,7 +140,7 @@ TEST(InitTest, PrintedMemoryCoversTheBudgetOfServe) {
   const PortRange ports = claim_port_range();
   const CommandResult result =
       run_flatlog({"init", "--directory", directory.get_path(), "--replicas", "1", "--hosts", "localhost",
-                   "--base-port", fmt::to_string(ports.base_port), "--set", "state_machine=sequencer", "--set",
+                   "--base-port", std::to_string(ports.base_port), "--set", "state_machine=sequencer", "--set",
                    "thread_mode=compact", "--set", "ring_size_mib=16", "--set", "max_window_slots=1024"});
   ASSERT_THAT(result, Succeeds());
   FlatlogProcess server({"serve", "--config", directory.get_path() / "cluster.toml", "--replica", "1", "--json"});
