@@ -48,9 +48,9 @@ class Leader {
   // Returns whether an entry of this size leaves the space that consensus itself needs, even after
   // `preceding_bytes` of other entries.
   [[nodiscard]] bool has_room_for(std::size_t payload_size_bytes, std::size_t preceding_bytes = 0) const;
-  // Returns whether a majority of voters last reported enough free log space, and can store new entries.
+  // Returns whether a majority of voters last reported enough free log space, and no commit is overdue.
   [[nodiscard]] bool has_quorum_log_space() const {
-    return monitor_.has_quorum_log_space() && !monitor_.is_refusal_due();
+    return monitor_.has_quorum_log_space() && !monitor_.is_commit_overdue();
   }
   // Returns whether commits or replies would stop or slow down if the majority needed `peer`.
   [[nodiscard]] bool is_impaired(const Peer& peer) const;

@@ -6,8 +6,10 @@
 namespace flatlog {
 namespace {
 
-// The libraries' default timeout, after which most clients no longer wait for the reply.
-constexpr Nanoseconds kMaxCommitWaitNs = 5 * kSecond;
+// An operator's request has no such limit, because its retry would be refused although the first attempt may commit.
+bool is_session_request(RequestType type) {
+  return type == RequestType::kCommand || type == RequestType::kRegisterSession || type == RequestType::kCloseSession;
+}
 
 }  // namespace
 
@@ -244,19 +246,13 @@ inline std::size_t ReplyRouter::complete_commands(const Deferred& run, std::span
   }
 }
 
-std::size_t ReplyRouter::complete_queries(Index commit_index, std::size_t max_count, const Clock& clock,
-                                          Nanoseconds max_duration_ns) {
+std::size_t ReplyRouter::complete_queries(std::size_t max_count, const Clock& clock, Nanoseconds max_duration_ns) {
   const Index applied_index = state_.get_applied_id().index;
   std::size_t count = 0;
   for (std::optional<Nanoseconds> start_ns; count < max_count; ++count) {
     const Bytes record = queries_.peek_record();
     if (record.empty()) break;
     const auto query = load_struct<DeferredQuery>(record);
-    // It would delay all later queries until commits resume.
-    if (query.index > commit_index && !raft_.has_quorum_log_space()) {
-      refuse_first_query(Reason::kLogFull);
-      continue;
-    }
     if (query.round > raft_.get_confirmed_read_round() || query.index > applied_index) break;
     if (query.requester.type != RequestType::kQuery) [[unlikely]] {
       answer_refusal(query.requester);
@@ -308,10 +304,9 @@ void ReplyRouter::answer_with_long_result(Requester requester, Bytes result) {
   send_or_hold_reply(requester, state_.get_applied_id().index, {});
 }
 
-// Other requests keep waiting, because a retry would append another entry.
-void ReplyRouter::abort_overdue_commands(Nanoseconds now_ns) {
-  const auto is_overdue = [now_ns](const auto& reply) {
-    return now_ns - reply.requester.read_time_ns >= kMaxCommitWaitNs;
+void ReplyRouter::abort_overdue_requests(Nanoseconds now_ns, Index commit_index) {
+  const auto is_overdue = [now_ns](const auto& request) {
+    return now_ns - request.requester.read_time_ns >= kMaxRequestWaitNs;
   };
   while (held_.get_count() > 0 && is_overdue(held_.get_first_reply())) {
     const Requester requester = held_.pop_reply().requester;
@@ -321,15 +316,30 @@ void ReplyRouter::abort_overdue_commands(Nanoseconds now_ns) {
       send_reply(requester, Status::kOutcomeUnknown);
     }
   }
+  for (Bytes record; !(record = queries_.peek_record()).empty();) {
+    const auto query = load_struct<DeferredQuery>(record);
+    const bool is_blocked = is_blocked_query(query, commit_index);
+    if (!is_blocked && !is_overdue(query)) break;
+    refuse_first_query(is_blocked ? Reason::kLogFull : Reason::kQueueFull);
+  }
+  queries_.release_records();
   if (deferred_.empty() || !is_overdue(deferred_.front())) return;
   for (std::size_t count = deferred_.size(); count > 0; --count) {
     const Deferred deferred = deferred_.pop();
-    if (deferred.requester.type == RequestType::kCommand && is_overdue(deferred)) {
+    if (is_session_request(deferred.requester.type) && is_overdue(deferred)) {
       send_reply(deferred.requester, Status::kOutcomeUnknown);
     } else {
       deferred_.push(deferred);
     }
   }
+}
+
+// A stalled majority may still confirm a read round. If it does not within an election timeout, it is unverified.
+bool ReplyRouter::is_blocked_query(const DeferredQuery& query, Index commit_index) const {
+  if (raft_.has_quorum_log_space()) return false;
+  return query.index > commit_index ||
+         (query.round > raft_.get_confirmed_read_round() && raft_.can_serve() &&
+          raft_.get_log_time_ns() - query.admission_time_ns >= raft_.get_options().election_timeout_ns);
 }
 
 void ReplyRouter::abort_deferred() {

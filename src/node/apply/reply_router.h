@@ -66,13 +66,12 @@ class ReplyRouter {
   // that applied one entry.
   void complete_deferred(std::span<const CommandResult> results, SessionId registered_id, Nanoseconds commit_time_ns);
   // Starts no further query of an embedded state machine after `max_duration_ns`.
-  std::size_t complete_queries(Index commit_index, std::size_t max_count, const Clock& clock,
-                               Nanoseconds max_duration_ns);
+  std::size_t complete_queries(std::size_t max_count, const Clock& clock, Nanoseconds max_duration_ns);
   // Answers everything that waits, because leadership was lost.
   void abort_deferred();
-  // Call while the leader cannot commit, or awaits a voter. Answers the commands and held replies that have waited for
-  // seconds.
-  void abort_overdue_commands(Nanoseconds now_ns);
+  // Call on a leader, once per heartbeat interval. Answers the requests that have waited for kMaxRequestWaitNs,
+  // whatever the cause, and the queries that wait for an overdue commit and would delay all later ones.
+  void abort_overdue_requests(Nanoseconds now_ns, Index commit_index);
 
   [[nodiscard]] const LatencyCounters& get_commit_latency() const { return commit_latency_; }
   [[nodiscard]] CommitMeter& get_commit_meter() { return commit_meter_; }
@@ -98,6 +97,7 @@ class ReplyRouter {
   };
 
   [[nodiscard]] ChannelQueries& get_channel_queries(const Requester& requester) const;
+  [[nodiscard]] bool is_blocked_query(const DeferredQuery& query, Index commit_index) const;
   void answer_refusal(const Requester& requester);
   void answer_query(const Requester& requester, Bytes query, const Clock& clock);
   void answer_with_long_result(Requester requester, Bytes result);

@@ -78,7 +78,6 @@ std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index, I
   std::size_t request_count = 0;
   for (RecordQueue* queue : queues_) request_count += admit_from_queue(*queue);
   balancer_.finish_cycle();
-  if (replies_.get_awaited_voter_id() != 0) replies_.abort_overdue_commands(now_ns);
   if (replies_.get_awaited_time_ns() != 0 && is_serving()) append_awaited_entry();
   update_overload();
   return request_count + continue_session_scans() + drain_overdue_timers();

@@ -213,9 +213,8 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
     auditor_.run_cycle(!disk_.is_log_full);
   }
   if (applies_entries && !parts_.state.is_offloaded()) {
-    query_count =
-        replies_.complete_queries(log_.get_commit_index(), offloads ? kMaxQueriesPerOffload : kMaxQueriesPerPoll,
-                                  parts_.replica.clock, raft_.get_timing().liveness_interval_ns);
+    query_count = replies_.complete_queries(offloads ? kMaxQueriesPerOffload : kMaxQueriesPerPoll, parts_.replica.clock,
+                                            raft_.get_timing().liveness_interval_ns);
   }
   raft_.report_awaiting_results(replies_.awaits_results());
   replies_.publish_replies();
@@ -503,7 +502,7 @@ void Sequencer::run_timers(Nanoseconds now_ns) {
   const bool is_loaded = is_rate_high_ && !raft_.is_leader();
   if (is_loaded != is_loaded_follower()) is_loaded_follower_.store(is_loaded, std::memory_order_relaxed);
   admission_.run_timers();
-  if (raft_.is_leader() && !raft_.has_quorum_log_space()) replies_.abort_overdue_commands(now_ns);
+  if (raft_.is_leader()) replies_.abort_overdue_requests(now_ns, log_.get_commit_index());
   if (!is_installing_) auditor_.run_timers(!disk_.is_log_full);
   state_auditor_.run_timers(applied_index_, !disk_.is_log_full);
   publish_status(now_ns);

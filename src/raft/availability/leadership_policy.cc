@@ -3,6 +3,19 @@
 #include "base/logging.h"
 
 namespace flatlog {
+namespace {
+
+// Returns whether the committed entries of this term that the local disk lacks span more than two slow writes.
+bool has_write_backlog(const RaftContext& context) {
+  const ReplicatedLog& log = context.log;
+  if (context.disk.durable_index >= log.get_commit_index()) return false;
+  const EntryHeader first = log.get_ring().get_header(context.disk.durable_index + 1);
+  const EntryHeader last = log.get_ring().get_header(log.get_commit_index());
+  return first.term == context.state.term &&
+         last.timestamp_ns - first.timestamp_ns > 2 * context.options.disk_stall_timeout_ns;
+}
+
+}  // namespace
 
 LeadershipPolicy::LeadershipPolicy(RaftContext& context, const Replicator& replicator, const HealthModel& health,
                                    ProgressMonitor& monitor, const MemberReports& reports,
@@ -146,8 +159,8 @@ bool LeadershipPolicy::has_disk_fault() const {
   // Commits continue without this replica's disk, but only until its ring is full.
   const bool is_ring_filling = log.get_ring().get_free_bytes() < log.get_ring().get_capacity_bytes() / 2;
   // If every disk is slow, a transfer only interrupts the service.
-  const bool has_slower_disk =
-      disk.is_stalled && health_.count_voters(std::bind_front(&ProgressMonitor::is_replicating, &monitor_)) > 0;
+  const bool has_slower_disk = (disk.is_stalled || has_write_backlog(context_)) &&
+                               health_.count_voters(std::bind_front(&ProgressMonitor::is_replicating, &monitor_)) > 0;
   if ((has_slower_disk || is_ring_filling) && disk.durable_index < log.get_commit_index()) return true;
   // Without an intact majority, a successor could not commit the pending commands, and so would not even serve reads.
   return disk.has_deleted_file ? monitor_.has_quorum_log_space() : disk.is_log_full;

@@ -12,8 +12,10 @@ constexpr int kMaxStepDownCount = 2;
 constexpr int kBackoffResetFactor = 4;
 // An election takes one write and one round trip of the fastest majority, and a commit may take several.
 constexpr int kElectionDurationFactor = 4;
-// After a slow commit, a stall causes refusals only after this many further disk stall timeouts.
-constexpr int kSlowDiskDelayFactor = 3;
+// A commit is not overdue within this multiple of the last one's latency, so that slow disks end no service.
+constexpr int kCommitLatencyFactor = 4;
+// Of the disk stall timeout. A refusal costs less than the transfer of leadership at its end, so it comes earlier.
+constexpr int kWriteTimeoutPercent = 40;
 
 // Returns whether the oldest uncommitted entry, or else the last entry, is recent.
 bool has_timely_commits(const RaftContext& context) {
@@ -54,13 +56,13 @@ Nanoseconds ProgressMonitor::get_timeout_ns(int step_down_count) const {
 void ProgressMonitor::update_quorums() {
   update_reachability();
   update_log_space();
-  update_catch_up();
 }
 
 void ProgressMonitor::run_timer() {
   update_quorums();
   update_stall();
   update_backoff();
+  update_overdue_commit();
   for (const Peer* peer : context_.peers.get_voters()) update_delivery_gap(*peer);
   // Without a writing majority, a late delivery is not the fault of this replica's links.
   const auto is_delivered = [&](const Peer& peer, const PeerHealth& health) {
@@ -118,30 +120,9 @@ void ProgressMonitor::update_log_space() {
   has_quorum_log_space_ = health_.count_voters(is_full) == 0 || health_.has_majority(has_space);
 }
 
-// Most fetches, as after a short restart, end within the time that a disk gets for one write.
-void ProgressMonitor::update_catch_up() {
-  const Nanoseconds now_ns = context_.now_ns;
-  for (const Peer* peer : context_.peers.get_voters()) {
-    const PeerHealth health = health_.get_health(*peer);
-    Nanoseconds& start_ns = fetch_starts_ns_[context_.peers.get_slot_index(*peer)];
-    if (!health.is_fetching || !health.can_acknowledge()) {
-      start_ns = 0;
-    } else if (start_ns == 0) {
-      start_ns = now_ns;
-    }
-  }
-  is_catch_up_awaited_ = health_.has_majority([&](const Peer& peer, PeerHealth health) {
-    health.is_fetching &=
-        now_ns - fetch_starts_ns_[context_.peers.get_slot_index(peer)] >= context_.options.disk_stall_timeout_ns;
-    return can_write_entries(peer, health);
-  });
-}
-
 void ProgressMonitor::update_stall() {
   const Nanoseconds now_ns = context_.now_ns;
   if (context_.log.get_commit_index() != last_commit_.index) last_commit_ = {context_.log.get_commit_index(), now_ns};
-  has_storing_quorum_ =
-      health_.has_majority([](const Peer&, const PeerHealth& health) { return health.can_store_entries(); });
   has_writing_quorum_ = health_.has_majority(can_write_entries);
   // A voter still reports its stall for a moment after the write that has led to a commit.
   if (has_writing_quorum_ || now_ns - last_commit_.time_ns < context_.options.election_timeout_ns) {
@@ -149,6 +130,28 @@ void ProgressMonitor::update_stall() {
   } else if (stall_start_ns_ == 0) {
     stall_start_ns_ = now_ns;
   }
+}
+
+// A majority gets one election timeout to catch up. One that keeps up only has to write the next entry, which may take
+// longer. See journal/progress-deadline.md.
+void ProgressMonitor::update_overdue_commit() {
+  const Nanoseconds now_ns = context_.now_ns;
+  // Without a reachable quorum, requests get kNotLeader.
+  const Nanoseconds progress_ns = has_reachable_quorum_ ? last_commit_.time_ns : now_ns;
+  const auto get_current_time_ns = [&](const Peer& peer) -> Nanoseconds {
+    const PeerHealth health = health_.get_health(peer);
+    if (!health.can_store_entries() || health.log == LogHealth::kBehind) return 0;
+    return context_.is_local(peer) ? now_ns : replicator_.get_progress(peer).last_response_ns;
+  };
+  current_quorum_ns_ =
+      std::max({current_quorum_ns_, progress_ns, context_.peers.get_quorum_value(get_current_time_ns)});
+  const bool has_uncommitted_entry = context_.log.get_commit_index() < context_.log.get_last_index();
+  wait_start_ns_ = has_uncommitted_entry ? std::max(wait_start_ns_, progress_ns) : now_ns;
+  const Nanoseconds timeout_ns = std::max(context_.options.election_timeout_ns,
+                                          std::min(kCommitLatencyFactor * commit_latency_ns_, kMaxRequestWaitNs));
+  const Nanoseconds write_timeout_ns = context_.options.disk_stall_timeout_ns / 100 * kWriteTimeoutPercent;
+  is_commit_overdue_ =
+      now_ns - current_quorum_ns_ >= timeout_ns || now_ns - wait_start_ns_ >= std::max(timeout_ns, write_timeout_ns);
 }
 
 // Only a fast commit shortens the timeout, because an idle period says nothing about disks and links.
@@ -163,9 +166,9 @@ void ProgressMonitor::update_backoff() {
   const bool is_slow = now_ns - commit_sample_.time_ns > context_.options.disk_stall_timeout_ns;
   if (is_slow) backoff.last_slow_commit_ns = now_ns;
   if (log.get_commit_index() < commit_sample_.index) return;
+  commit_latency_ns_ = now_ns - commit_sample_.time_ns;
   commit_sample_ = {log.get_last_index() + 1, now_ns};
   if (!is_slow) min_timeout_ns_ = 0;
-  refusal_delay_ns_ = is_slow ? kSlowDiskDelayFactor * context_.options.disk_stall_timeout_ns : 0;
   if (now_ns - backoff.last_slow_commit_ns > kBackoffResetFactor * get_timeout_ns(backoff.step_down_count)) {
     backoff.step_down_count = 0;
   }

@@ -4,6 +4,9 @@
 
 namespace flatlog {
 
+// The libraries' default timeout, after which most clients no longer wait for the reply.
+inline constexpr Nanoseconds kMaxRequestWaitNs = 5 * kSecond;
+
 // Detects that a leader cannot commit, or commits late. It affects availability only, never safety.
 class ProgressMonitor {
  public:
@@ -26,10 +29,9 @@ class ProgressMonitor {
   [[nodiscard]] bool is_quorum_stalled() const {
     return stall_start_ns_ != 0 && context_.log.get_commit_index() == last_commit_.index;
   }
-  // True if that stall is a reason to refuse commands. Disks that completed the last commit slowly get more time.
-  [[nodiscard]] bool is_refusal_due() const {
-    if (!is_quorum_stalled() || is_catch_up_awaited_) return false;
-    return !has_storing_quorum_ || context_.now_ns - stall_start_ns_ >= refusal_delay_ns_;
+  // True from the time at which a commit was expected until there is one, whatever the cause.
+  [[nodiscard]] bool is_commit_overdue() const {
+    return is_commit_overdue_ && context_.log.get_commit_index() == last_commit_.index;
   }
 
   // Returns whether `peer` is a follower that takes entries as fast as they arrive.
@@ -56,8 +58,8 @@ class ProgressMonitor {
   [[nodiscard]] bool has_received_sample(const Peer& peer) const;
   [[nodiscard]] Nanoseconds get_timeout_ns(int step_down_count) const;
   void update_reachability();
-  void update_catch_up();
   void update_stall();
+  void update_overdue_commit();
   void update_delivery_gap(const Peer& peer);
   void update_backoff();
 
@@ -66,16 +68,16 @@ class ProgressMonitor {
   const Replicator& replicator_;
   const HealthModel& health_;
   PerPeer<Deliveries> deliveries_{};
-  PerPeer<Nanoseconds> fetch_starts_ns_{};  // Since when each voter has been both responding and fetching, or 0.
-  bool is_catch_up_awaited_ = false;  // A majority can write entries once its recently started fetches have ended.
   bool has_reachable_quorum_ = true;
   bool has_quorum_log_space_ = true;
-  bool has_storing_quorum_ = true;  // A majority can store entries.
-  bool has_writing_quorum_ = true;  // The same, without a stalled disk.
-  Nanoseconds stall_start_ns_ = 0;  // When is_quorum_stalled became true, or 0.
-  Nanoseconds refusal_delay_ns_ = 0;
-  Nanoseconds min_timeout_ns_;  // From the election's duration, until a commit is fast.
-  IndexSample last_commit_;     // The commit index, and when it last advanced.
+  bool has_writing_quorum_ = true;  // A majority can store entries, without a stalled disk.
+  bool is_commit_overdue_ = false;
+  Nanoseconds stall_start_ns_ = 0;                   // When is_quorum_stalled became true, or 0.
+  Nanoseconds current_quorum_ns_ = context_.now_ns;  // When a majority was last known to keep up with the commits.
+  Nanoseconds wait_start_ns_ = context_.now_ns;  // Since then, an entry has been uncommitted, and none was committed.
+  Nanoseconds commit_latency_ns_ = 0;            // Of the last commit_sample_.
+  Nanoseconds min_timeout_ns_;                   // From the election's duration, until a commit is fast.
+  IndexSample last_commit_;                      // The commit index, and when it last advanced.
   // Each is an entry and the time of its append, and is replaced once a majority has received or committed it.
   IndexSample delivery_sample_;
   IndexSample commit_sample_;

@@ -12,8 +12,13 @@ constexpr Nanoseconds kHangDurationNs = 1000 * kSecond;
 class ProgressScenario : public Scenario {
  protected:
   void start_with_default_timeouts(std::size_t replica_count,
-                                   std::size_t catch_up_bytes_per_s = Config().catch_up_bytes_per_s) {
+                                   std::size_t catch_up_bytes_per_s = Config().catch_up_bytes_per_s,
+                                   bool has_long_backlog = false) {
     ClusterOptions options{.replica_count = replica_count};
+    if (has_long_backlog) {
+      options.config.write_depth = 1;
+      options.config.ring_size_bytes = kMebibyte;
+    }
     options.config.catch_up_bytes_per_s = catch_up_bytes_per_s;
     options.config.heartbeat_interval_ns = Config().heartbeat_interval_ns;
     options.config.disk_stall_timeout_ns = Config().disk_stall_timeout_ns;
@@ -33,6 +38,16 @@ class ProgressScenario : public Scenario {
     start_nodes({2});
     advance_time(kSecond);
     require_property(is_fetching(2), "replica 2 does not fetch");
+  }
+
+  // Returns when the disk of `id` needs several seconds for the committed entries, although no write is stalled.
+  void start_with_write_backlog(ReplicaId id) {
+    start_with_default_timeouts(3, Config().catch_up_bytes_per_s, /*has_long_backlog=*/true);
+    delay_writes({id}, 450 * kMillisecond);
+    for (int count = 0; count < 25; ++count) {
+      commit_commands(4, 1000);
+      advance_time(60 * kMillisecond);
+    }
   }
 
   bool is_fetching(ReplicaId id) { return get_status(1).peers[id - 1].is_catching_up != 0; }
@@ -144,6 +159,21 @@ TEST_F(ProgressScenario, UniformlySlowDisksCauseNoRefusal) {
   }
 }
 
+TEST_F(ProgressScenario, ShortStallsAndSteadilySlowWritesCauseNoRefusalUnderLoad) {
+  for (const int latency_ms : {0, 150, 450}) {
+    start_with_default_timeouts(3);
+    delay_writes({1, 2, 3}, latency_ms * kMillisecond);
+    commit_commands(1);
+    std::vector<CommandId> ids;
+    for (int count = 0; count < 100; ++count, advance_time(25 * kMillisecond)) {
+      if (count % 20 == 0) stall_disks({1, 2, 3}, 150 * kMillisecond);
+      if (count % 20 == 10) get_node(1).pause_process(40 * kMillisecond);
+      ids.push_back(get_client().submit_command());
+    }
+    for (const CommandId id : ids) EXPECT_EQ(wait_for_outcome(id), Status::kOk) << "latency_ms=" << latency_ms;
+  }
+}
+
 TEST_F(ProgressScenario, SimilarlySlowDisksCauseNoTransfer) {
   start_with_default_timeouts(3);
   delay_writes({1}, 650 * kMillisecond);
@@ -200,10 +230,10 @@ TEST_F(ProgressScenario, StalledMajorityCausesBusyUntilItWritesAgain) {
   const ReplyHeader reply = get_immediate_reply([&] {
     stall_disks({2, 3}, 2 * kSecond);
     get_client().submit_command();
-    advance_time(530 * kMillisecond);
+    advance_time(215 * kMillisecond);
   });
   EXPECT_EQ(reply.status, Status::kBusy);
-  advance_time(1500 * kMillisecond);
+  advance_time(1815 * kMillisecond);
   commit_commands(1);
   EXPECT_EQ(get_history().get_leader_count(), 1);
 }
@@ -392,7 +422,7 @@ TEST_F(ProgressScenario, DeletedFileAndAStalledDiskCauseBusy) {
     get_node(2).get_disk().delete_file("segment-0000");
     stall_disks({3}, kHangDurationNs);
     get_client().submit_command();
-    advance_time(530 * kMillisecond);
+    advance_time(215 * kMillisecond);
   });
   EXPECT_EQ(reply.status, Status::kBusy);
 }
@@ -424,6 +454,82 @@ TEST_F(ProgressScenario, MajorityThatNeedsAFetchingFollowerCausesBusy) {
   wait_until("the fetch ends", [&] { return !is_fetching(2); });
   advance_time(20 * kMillisecond);
   commit_commands(1);
+}
+
+TEST_F(ProgressScenario, NewCatchUpCausesBusyAfterOneElectionTimeout) {
+  start_with_default_timeouts(3, 8 * kKibibyte);
+  const ReplyHeader reply = get_immediate_reply([&] {
+    crash_nodes({2});
+    commit_commands(200, 1000);
+    advance_time(kSecond);
+    start_nodes({2});
+    advance_time(45 * kMillisecond);
+    crash_nodes({3});
+    advance_time(115 * kMillisecond);
+    ASSERT_TRUE(is_fetching(2));
+  });
+  EXPECT_EQ(reply.status, Status::kBusy);
+}
+
+TEST_F(ProgressScenario, WriteBacklogOfANeededVoterCausesBusy) {
+  start_with_write_backlog(2);
+  const ReplyHeader reply = get_immediate_reply([&] {
+    crash_nodes({3});
+    advance_time(115 * kMillisecond);
+  });
+  EXPECT_EQ(reply.status, Status::kBusy);
+  wait_until("the backlog is written", [&] { return get_status(2).durable_index == get_status(1).last_index; });
+  advance_time(20 * kMillisecond);
+  commit_commands(1);
+}
+
+TEST_F(ProgressScenario, LeaderWithAWriteBacklogTransfers) {
+  start_with_write_backlog(1);
+  EXPECT_NE(wait_for_leader(), 1);
+}
+
+TEST_F(ProgressScenario, UndeliveredEntriesCauseBusy) {
+  start_with_default_timeouts(3);
+  const ReplyHeader reply = get_immediate_reply([&] {
+    set_drop_rule(has_entries);
+    get_client().submit_command();
+    advance_time(215 * kMillisecond);
+  });
+  EXPECT_EQ(reply.status, Status::kBusy);
+}
+
+TEST_F(ProgressScenario, RegistrationAndCloseEndAfterFiveSeconds) {
+  for (const RequestType type : {RequestType::kRegisterSession, RequestType::kCloseSession}) {
+    start_with_default_timeouts(3);
+    RawClient client(get_cluster(), 1);
+    const SessionId session_id = client.register_session();
+    stall_disks({2, 3}, 8 * kSecond);
+    if (type == RequestType::kRegisterSession) {
+      client.send_request(type, {}, view_bytes(RegisterRequest{.window_size = 1}));
+    } else {
+      client.send_request(type, {.session_id = session_id});
+    }
+    const std::optional<RawClient::Reply> reply = client.try_receive_reply(5100 * kMillisecond);
+    ASSERT_TRUE(reply);
+    EXPECT_EQ(reply->header.status, Status::kOutcomeUnknown);
+    advance_time(4 * kSecond);
+    commit_commands(1);
+  }
+}
+
+TEST_F(ProgressScenario, QueryThatNeedsARebootedVoterIsRefused) {
+  start_with_default_timeouts(5, 8 * kKibibyte);
+  power_off_nodes({2, 3});
+  commit_commands(200, 1000);
+  advance_time(kSecond);
+  start_nodes({2, 3});
+  advance_time(kSecond);
+  crash_nodes({5});
+  RawClient client(get_cluster(), 1);
+  client.send_request(RequestType::kQuery, {});
+  const std::optional<RawClient::Reply> reply = client.try_receive_reply(120 * kMillisecond);
+  ASSERT_TRUE(reply);
+  EXPECT_EQ(reply->header.status, Status::kBusy);
 }
 
 TEST_F(ProgressScenario, ShortCatchUpOfANeededVoterCausesNoRefusal) {
