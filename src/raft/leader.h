@@ -26,6 +26,7 @@ class Leader {
   [[nodiscard]] Action run_cycle();
   // Something other than a response may have completed a quorum.
   void request_commit_check() { needs_commit_check_ = true; }
+  void record_overload() { monitor_.record_overload(); }
   void request_timers() { next_timer_ns_ = context_.now_ns; }
   void forget_incarnation(const Peer& peer);
   void handle_message(const Peer& peer) { rounds_.handle_message(peer); }

@@ -145,6 +145,7 @@ class Raft {
   [[nodiscard]] bool has_room_for(std::size_t payload_size_bytes, std::size_t preceding_bytes = 0) const {
     return get_leader().has_room_for(payload_size_bytes, preceding_bytes);
   }
+  void record_overload() { get_leader().record_overload(); }
   [[nodiscard]] bool has_quorum_log_space() const { return get_leader().has_quorum_log_space(); }
   std::uint64_t request_read_round() { return get_leader().request_read_round(); }
   [[nodiscard]] std::uint64_t get_confirmed_read_round() const { return get_leader().get_confirmed_read_round(); }

@@ -70,6 +70,7 @@ void ProgressMonitor::run_timer() {
   };
   if (!has_writing_quorum_ || health_.has_majority(is_delivered)) {
     delivery_sample_ = {context_.log.get_last_index(), context_.now_ns};
+    is_sample_from_overload_ = context_.now_ns < overload_end_ns_;
   }
 }
 
@@ -187,7 +188,10 @@ bool ProgressMonitor::has_progress_timed_out() const {
         return is_replicating(peer, health) &&
                deliveries_[context_.peers.get_slot_index(peer)].last_gap_ns > delivery_sample_.time_ns;
       }) == 0;
-  const int step_down_count = is_only_saturated ? kMaxStepDownCount : context_.step_down_backoff.step_down_count;
+  // An overload also loses packets, which causes gaps, and a successor would have the same load.
+  const int min_step_down_count = !is_quorum_stalled() && is_sample_from_overload_ ? 1 : 0;
+  const int step_down_count =
+      is_only_saturated ? kMaxStepDownCount : std::max(context_.step_down_backoff.step_down_count, min_step_down_count);
   return context_.now_ns - start_ns >= get_timeout_ns(step_down_count);
 }
 

@@ -41,6 +41,8 @@ class ProgressMonitor {
   // Returns whether a write or a delivery that a commit needs has exceeded the progress timeout.
   [[nodiscard]] bool has_progress_timed_out() const;
   void record_step_down();
+  // Call once per heartbeat interval while clients are refused because requests queue.
+  void record_overload() { overload_end_ns_ = context_.now_ns + context_.timing.progress_timeout_ns; }
 
  private:
   struct IndexSample {
@@ -76,8 +78,11 @@ class ProgressMonitor {
   Nanoseconds current_quorum_ns_ = context_.now_ns;  // When a majority was last known to keep up with the commits.
   Nanoseconds wait_start_ns_ = context_.now_ns;  // Since then, an entry has been uncommitted, and none was committed.
   Nanoseconds commit_latency_ns_ = 0;            // Of the last commit_sample_.
-  Nanoseconds min_timeout_ns_;                   // From the election's duration, until a commit is fast.
-  IndexSample last_commit_;                      // The commit index, and when it last advanced.
+  Nanoseconds overload_end_ns_ = 0;
+  bool is_sample_from_overload_ =
+      false;                    // An overload that begins after delivery_sample_ may be the effect of a fault.
+  Nanoseconds min_timeout_ns_;  // From the election's duration, until a commit is fast.
+  IndexSample last_commit_;     // The commit index, and when it last advanced.
   // Each is an entry and the time of its append, and is replaced once a majority has received or committed it.
   IndexSample delivery_sample_;
   IndexSample commit_sample_;

@@ -16,6 +16,22 @@ TEST_F(LeadershipPolicyTest, DivergedVoterIsNotAskedToCampaign) {
   EXPECT_TRUE(has_sent(3, PeerMessageType::kTimeoutNow));
 }
 
+TEST_F(LeadershipPolicyTest, OnlyAnOverloadThatPrecedesALateDeliveryDelaysTheStepDown) {
+  for (const bool is_overload_first : {false, true}) {
+    start_serving_leader();
+    const Index delivered_index = get_log().get_last_index();
+    if (is_overload_first) get_raft().record_overload();
+    get_raft().append_entry(EntryType::kNoOp);
+    const auto acknowledge_heartbeats = [&] { acknowledge_log({2, 3}, delivered_index); };
+    advance_time(200 * kMillisecond, acknowledge_heartbeats);
+    get_raft().record_overload();
+    advance_time(2 * kSecond, acknowledge_heartbeats);
+    EXPECT_EQ(get_raft().is_leader(), is_overload_first);
+    advance_time(kSecond, acknowledge_heartbeats);
+    EXPECT_FALSE(get_raft().is_leader());
+  }
+}
+
 TEST_F(LeadershipPolicyTest, VoterThatHasJustExitedIsNoTarget) {
   start_serving_leader();
   get_raft().handle_peer_exit(2);
