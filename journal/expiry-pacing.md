@@ -39,3 +39,15 @@ The cluster test failed with `log_full` in 3 of 80 concurrent runs. The first gu
 32 MiB it still failed in 1 of 100. The drain's no-ops had filled the limit on uncommitted entries, which counts a block for each, so the
 next command was refused. They now stop at about a third of that limit, and the unchanged test passed 160 of 160 runs. A
 log of the default size has room for 12 times the drain's largest window, and was not affected.
+
+## A log that commits fewer than 500,000 entries/s
+
+The window only grew, to 8,192 entries. On a slower log those were a standing queue, for which clients were refused. It now halves after each round whose delay shows a queue, and then grows by an eighth per round.
+
+| Option | Outcome |
+|---|---|
+| Append no no-ops during an overload | Clients are refused by then. Kept only as a second limit, because the window would otherwise take its share from throttled clients. |
+| Time one entry per round | Rejected on paper. With group commit, an entry takes between one and two writes without any queue, so the threshold would have to allow a whole batch. |
+| **The shortest delay of a round,** from the timestamp of the last applied entry | It is one write unless a full batch was waiting. It needs no state outside the pacer. In the unit test's model of a disk, it uses 79% of the capacity at a mean latency of 2.1 writes. |
+
+The base delay is the shortest of the drain. After 12 reductions in a row it is replaced, or a disk that becomes slower would leave 8 entries per round.

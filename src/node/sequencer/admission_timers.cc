@@ -10,6 +10,7 @@ void Admission::run_timers() {
   connections_.set_time(raft_.get_running_time_ns() + replica_.config.heartbeat_interval_ns);  // Of the next call.
   if (!is_serving()) evictor_.record_not_serving(raft_.get_running_time_ns());
   overload_.set_round_trip(raft_.get_quorum_round_trip_ns());
+  if (raft_.is_leader() && overload_.is_overloaded()) raft_.record_overload();
   if (is_log_full(0)) return;
   update_settings();
   if (!is_serving()) return;
@@ -126,8 +127,10 @@ std::size_t Admission::drain_overdue_timers() {
     timer_pacer_.stop_pacing();
     return 0;
   }
-  const std::size_t count =
-      timer_pacer_.take_no_op_count(now_ns_, log_.get_last_index(), state_.get_applied_id().index);
+  if (overload_.is_overloaded()) timer_pacer_.minimize_window();
+  const std::size_t count = timer_pacer_.take_no_op_count(
+      now_ns_,
+      {log_.get_last_index(), state_.get_applied_id().index, raft_.get_log_time_ns() - state_.get_timestamp_ns()});
   // No-ops leave most of the limit on uncommitted entries to commands, which would otherwise get kLogFull.
   const auto has_room = [this] {
     return check_space(0) == Reason::kNone &&
