@@ -91,9 +91,18 @@ bool StateAuditor::can_request_check() const {
   const auto is_earlier_leader = [&](const Peer& peer) {
     return peer.id == raft_.get_leader_id() && peer.header.feature_level < kStateRecordFeatureLevel;
   };
+  const auto can_store_record = [&](const Peer& peer) {
+    const Progress& progress = raft_.get_replicator().get_progress(peer);
+    const Nanoseconds silence_ns = raft_.get_running_time_ns() - progress.last_response_ns;
+    return peer.id == replica_.id || (!progress.is_fetching && silence_ns < replica_.config.election_timeout_ns);
+  };
   const PeerTable& peers = raft_.get_peers();
-  return !raft_.get_options().is_observer && peers.get_voters().size() > 1 &&
-         peers.count_voters(is_earlier_leader) == 0;
+  // The majority may need the voter that waits for this snapshot.
+  if (raft_.can_serve() && !raft_.has_quorum_log_space() &&
+      peers.count_voters(can_store_record) < peers.get_quorum_size())
+    return false;
+  return !raft_.get_options().is_observer && !is_sealed(replica_.tasks.seal.generation) &&
+         peers.get_voters().size() > 1 && peers.count_voters(is_earlier_leader) == 0;
 }
 
 bool StateAuditor::is_check_due() const {

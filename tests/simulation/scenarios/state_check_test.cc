@@ -133,6 +133,32 @@ TEST_F(StateCheckScenario, LastSurvivorServesItsSnapshot) {
 }
 
 // The leader gets no second checksum, as among voters of version 0.4, so only the timeout ends the wait.
+TEST_F(StateCheckScenario, SealedVoterServesItsSnapshotAtOnce) {
+  start_cluster({.replica_count = 3});
+  save_snapshots();
+  crash_nodes({1, 3});
+  ASSERT_TRUE(send_request(2, RequestType::kSetSeal, view_bytes(SealRequest{.generation = 1})).is_ok());
+  const Nanoseconds start_ns = get_now_ns();
+  EXPECT_TRUE(try_download_snapshot(2));
+  EXPECT_LT(get_now_ns() - start_ns, get_cluster().get_config().election_timeout_ns);
+}
+
+TEST_F(StateCheckScenario, FollowerThatCompletesTheMajorityGetsASnapshotAtOnce) {
+  start_cluster({.replica_count = 3});
+  crash_nodes({2});
+  while (get_status(1).first_retained_index <= 50) {
+    commit_commands(1, 1000);
+    advance_time(10 * kMillisecond);
+  }
+  commit_commands(200, 1000);
+  crash_nodes({3});
+  start_nodes({2});
+  const Nanoseconds start_ns = get_now_ns();
+  const Index index = get_status(1).commit_index;
+  wait_until("replica 2 is current", [&] { return get_status(2).applied_index >= index; });
+  EXPECT_LT(get_now_ns() - start_ns, 10 * get_cluster().get_config().election_timeout_ns);
+}
+
 TEST_F(StateCheckScenario, FurtherCheckpointsDoNotDelayADownload) {
   ClusterOptions options{.replica_count = 3};
   options.config.state_machine_options["snapshot_padding_bytes"] = 40'000;
