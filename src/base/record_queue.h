@@ -22,6 +22,13 @@ class RecordQueue {
 
   [[nodiscard]] std::size_t get_max_record_bytes() const { return buffer_.size() / 2 - kPrefixBytes; }
 
+  // Producer. Returns whether more than 1 / `divisor` of the capacity is free.
+  [[nodiscard]] bool has_free_fraction(std::size_t divisor) {
+    const std::size_t max_used_bytes = buffer_.size() - (buffer_.size() / divisor);
+    if (write_position_ - cached_head_ >= max_used_bytes) cached_head_ = head_.load(std::memory_order_acquire);
+    return write_position_ - cached_head_ < max_used_bytes;
+  }
+
   // Producer. Appends a record of 1 to get_max_record_bytes() bytes for the caller to fill, or returns an
   // empty span if the queue is full. The consumer sees it after publish_records.
   MutableBytes append_record(std::size_t size_bytes) {

@@ -378,11 +378,11 @@ void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Byte
       request.mark,
       slot.token,
       wait_start_ns_};
-  if (!flow_control_.is_full() && requests_.push_request(record, payload)) {
+  if (!flow_control_.is_full(slot.load, channel_.requests) && requests_.push_request(record, payload)) {
     flow_control_.add_request(slot.load, sizeof(RequestRecord) + payload.size());
   } else {
     if (!flow_control_.is_overloaded()) shared_.request_interval.has_agent_overflow = true;
-    flow_control_.report_overload();
+    flow_control_.record_overflow(slot.load);
     answer_request(slot, request, Status::kBusy, Reason::kQueueFull);
   }
 }

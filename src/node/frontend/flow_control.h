@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <utility>
 
+#include "base/record_queue.h"
 #include "base/units.h"
 #include "config/config.h"
 #include "protocol/client_messages.h"
@@ -17,7 +18,8 @@ struct ConnectionLoad {
   std::uint32_t size_bytes = 0;
   std::uint64_t period_number = 0;  // In which it last sent a request.
   Nanoseconds next_read_ns = 0;
-  Nanoseconds pacing_end_ns = 0;  // Until then, a read takes at most one quantum.
+  Nanoseconds light_start_ns = 0;  // Until then, a refusal keeps it from using the reserve.
+  Nanoseconds pacing_end_ns = 0;   // Until then, a read takes at most one quantum.
 };
 
 // Keeps a bulk connection from crowding out the others of its client agent. OverloadController handles the rest.
@@ -26,6 +28,7 @@ struct ConnectionLoad {
 //   that no command waits behind a large batch. While log space is low, a dominant connection's rate is much lower,
 //   and the rest of the log is left to the others.
 // - While the leader refuses requests, no connection is paused, and what exceeds its limit is refused too.
+// - After an overflow, a reserve of the agent's queue is kept for light connections, such as those of idle sessions.
 class FlowControl {
  public:
   FlowControl(const Config& config, std::size_t max_request_count)
@@ -57,7 +60,17 @@ class FlowControl {
     other_agents_active_count_ = (total_count += increase) - published_count_;
   }
 
-  [[nodiscard]] bool is_full() const { return request_count_ >= max_request_count_; }
+  // Returns whether the agent and its request `queue` have no room for a further request of this connection.
+  [[nodiscard]] bool is_full(const ConnectionLoad& load, RecordQueue& queue) const {
+    if (!is_overloaded() || is_light(load)) return request_count_ >= max_request_count_;
+    return request_count_ >= max_request_count_ - (max_request_count_ / kReserveDivisor) ||
+           !queue.has_free_fraction(kReserveDivisor);
+  }
+  // Call for each request that did not fit.
+  void record_overflow(ConnectionLoad& load) {
+    report_overload();
+    load.light_start_ns = overload_end_ns_;
+  }
   [[nodiscard]] bool is_overloaded() const { return now_ns_ < overload_end_ns_; }
   void report_overload() { overload_end_ns_ = now_ns_ + overload_duration_ns_; }
 
@@ -120,6 +133,8 @@ class FlowControl {
   static constexpr std::size_t kShareCount = 12;
   // A connection is dominant if it has more than this fraction of the agent's unanswered requests.
   static constexpr std::size_t kDominanceDivisor = 8;
+  static constexpr std::size_t kReserveDivisor = 8;
+  static constexpr std::size_t kMaxLightRequestCount = 4;
   // A paced connection is read once per interval, for this fraction of max_in_flight_bytes. See journal/overload.md.
   static constexpr std::size_t kQuantumDivisor = 8;
   static constexpr Nanoseconds kReadIntervalNs = 100 * kMicrosecond;
@@ -133,6 +148,9 @@ class FlowControl {
     return std::min(get_active_count() + other_agents_active_count_ + datagram_client_count_, kShareCount);
   }
   [[nodiscard]] std::size_t get_limit_bytes() const { return max_in_flight_bytes_ * kShareCount / count_used_shares(); }
+  [[nodiscard]] bool is_light(const ConnectionLoad& load) const {
+    return load.request_count < kMaxLightRequestCount && now_ns_ >= load.light_start_ns;
+  }
   [[nodiscard]] bool is_dominant(const ConnectionLoad& load) const {
     return load.request_count * kDominanceDivisor > request_count_;
   }

@@ -122,5 +122,35 @@ TEST_F(FlowControlTest, EachOfManyEqualFloodsIsLimited) {
   EXPECT_NEAR(static_cast<double>(total_bytes) * 10, 82e6, 1e6);
 }
 
+TEST_F(FlowControlTest, LightConnectionHasRoomWhileOthersOverflowTheAgent) {
+  for (const bool fills_queue : {false, true}) {
+    Arena arena(kMebibyte);
+    RecordQueue queue(arena, 64 * kKibibyte);
+    FlowControl flow_control(config_, 1000);
+    std::vector<ConnectionLoad> loads(2000);
+    const auto offer_request = [&](ConnectionLoad& load) {
+      const bool is_accepted =
+          !flow_control.is_full(load, queue) && !queue.append_record(fills_queue ? kRequestBytes : 8).empty();
+      is_accepted ? flow_control.add_request(load, 8) : flow_control.record_overflow(load);
+      return is_accepted;
+    };
+    // In each round, the sequencer answers all requests, and each connection sends more than the agent can hold.
+    for (int round = 0; round < 3; ++round) {
+      flow_control.advance_time(kSecond + (round * kMillisecond));
+      queue.publish_records();
+      while (!queue.peek_record().empty()) queue.pop_record();
+      queue.release_records();
+      for (ConnectionLoad& load : loads) {
+        while (load.request_count > 0) flow_control.remove_request(&load);
+      }
+      for (ConnectionLoad& load : loads) {
+        while (offer_request(load)) continue;
+      }
+    }
+    ConnectionLoad idle_load;
+    EXPECT_TRUE(offer_request(idle_load)) << "fills_queue=" << fills_queue;
+  }
+}
+
 }  // namespace
 }  // namespace flatlog
