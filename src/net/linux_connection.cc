@@ -35,7 +35,8 @@ bool LinuxConnection::wait_writable(Nanoseconds timeout_ns) {
 
 void LinuxConnection::release_connection() {
   if (poller_ != nullptr) poller_->remove_connection(*this);
-  release_queue_.push_request(this);
+  is_released_ = true;
+  if (updating_poller_ == nullptr) release_queue_.push_request(this);
 }
 
 Nanoseconds LinuxConnection::get_unacknowledged_duration_ns() const {
@@ -82,36 +83,71 @@ void LinuxPoller::enable_input_checks() {
   check_epoll_.emplace().add_descriptor(buffered_signal_.get_descriptor(), EPOLLIN, nullptr);
 }
 
-bool LinuxPoller::try_watch_connection(LinuxConnection& connection) {
-  if (!epoll_.try_add_descriptor(connection.get_socket(), EPOLLIN, &connection)) return false;
-  if (!check_epoll_ || check_epoll_->try_add_descriptor(connection.get_socket(), EPOLLIN, nullptr)) return true;
-  epoll_.remove_descriptor(connection.get_socket());
-  return false;
-}
-
 void LinuxPoller::add_connection(Connection& connection, std::uint64_t token) {
   auto& linux_connection = dynamic_cast<LinuxConnection&>(connection);
   CHECK(linux_connection.poller_ == nullptr);
   linux_connection.poller_ = this;
   linux_connection.token_ = token;
-  linux_connection.is_unwatched_ = !try_watch_connection(linux_connection);
-  if (linux_connection.is_unwatched_) {
-    log_message(LogLevel::kWarning,
-                "closing a connection: epoll_ctl failed with errno={}; check fs.epoll.max_user_watches", errno);
-    return set_buffered_input(linux_connection, true);
+  linux_connection.is_unwatched_ = false;
+  if (!epoll_.try_add_descriptor(linux_connection.get_socket(), EPOLLIN, &linux_connection)) {
+    return mark_unwatched(linux_connection);
   }
   set_buffered_input(linux_connection, linux_connection.tls_ != nullptr && linux_connection.tls_->has_buffered_input());
+  request_check_update(linux_connection);
 }
 
 void LinuxPoller::remove_connection(Connection& connection) {
   auto& linux_connection = dynamic_cast<LinuxConnection&>(connection);
   CHECK(linux_connection.poller_ == this);
   set_buffered_input(linux_connection, false);
-  if (!linux_connection.is_unwatched_) {
-    epoll_.remove_descriptor(linux_connection.get_socket());
-    if (check_epoll_) check_epoll_->remove_descriptor(linux_connection.get_socket());
-  }
+  if (!linux_connection.is_unwatched_) epoll_.remove_descriptor(linux_connection.get_socket());
   linux_connection.poller_ = nullptr;
+  request_check_update(linux_connection);
+}
+
+void LinuxPoller::mark_unwatched(LinuxConnection& connection) {
+  log_message(LogLevel::kWarning,
+              "closing a connection: epoll_ctl failed with errno={}; check fs.epoll.max_user_watches", errno);
+  connection.is_unwatched_ = true;
+  set_buffered_input(connection, true);
+}
+
+void LinuxPoller::request_check_update(LinuxConnection& connection) {
+  if (!check_epoll_) return;
+  if (connection.updating_poller_ == nullptr) {
+    connection.updating_poller_ = this;
+    check_updates_.push_node(&connection);
+    has_check_updates_ = true;
+  }
+  CHECK(connection.updating_poller_ == this);
+  apply_check_updates();
+}
+
+void LinuxPoller::apply_check_updates() {
+  if (!has_check_updates_.load(std::memory_order_relaxed) || !try_lock_check_epoll()) return;
+  while (LinuxConnection* connection = check_updates_.pop_node()) apply_check_update(*connection);
+  has_check_updates_ = false;
+  is_check_epoll_locked_.store(false, std::memory_order_release);
+}
+
+void LinuxPoller::apply_check_update(LinuxConnection& connection) {
+  const bool is_watched = connection.poller_ == this && !connection.is_unwatched_;
+  if (is_watched && !connection.is_in_check_epoll_) {
+    connection.is_in_check_epoll_ = check_epoll_->try_add_descriptor(connection.get_socket(), EPOLLIN, nullptr);
+    if (!connection.is_in_check_epoll_) {
+      mark_unwatched(connection);
+      epoll_.remove_descriptor(connection.get_socket());
+    }
+  } else if (!is_watched && std::exchange(connection.is_in_check_epoll_, false)) {
+    check_epoll_->remove_descriptor(connection.get_socket());
+  }
+  connection.updating_poller_ = nullptr;
+  if (connection.is_released_) connection.release_queue_.push_request(&connection);
+}
+
+bool LinuxPoller::try_lock_check_epoll() const {
+  return !is_check_epoll_locked_.load(std::memory_order_relaxed) &&
+         !is_check_epoll_locked_.exchange(true, std::memory_order_acquire);
 }
 
 void LinuxPoller::add_sockets(DatagramSockets& sockets, std::uint64_t first_token) {
@@ -121,17 +157,16 @@ void LinuxPoller::add_sockets(DatagramSockets& sockets, std::uint64_t first_toke
 }
 
 bool LinuxPoller::has_input() const {
-  if (!check_epoll_ || is_checking_.load(std::memory_order_relaxed) ||
-      is_checking_.exchange(true, std::memory_order_relaxed)) {
-    return true;
-  }
+  // While updates are queued, check_epoll_ is incomplete, and further checks could starve apply_check_updates.
+  if (!check_epoll_ || has_check_updates_.load(std::memory_order_relaxed) || !try_lock_check_epoll()) return true;
   epoll_event event{};
   const std::size_t count = check_epoll_->wait_events({&event, 1}, 0);
-  is_checking_.store(false, std::memory_order_relaxed);
+  is_check_epoll_locked_.store(false, std::memory_order_release);
   return count > 0;
 }
 
 std::size_t LinuxPoller::wait_readable(std::span<std::uint64_t> tokens, Nanoseconds timeout_ns) {
+  apply_check_updates();
   if (tokens.empty()) return 0;
   const std::span<epoll_event> events = std::span(events_).first(std::min(tokens.size(), events_.size()));
   std::size_t count = 0;

@@ -85,6 +85,10 @@ class LinuxConnection final : public Connection {
   LinuxPoller* poller_ = nullptr;
   std::uint64_t token_ = 0;
   bool is_unwatched_ = false;  // Its poller could not add the socket to its epoll set.
+  // Set while the connection is in this poller's check_updates_, which then also completes its release.
+  LinuxPoller* updating_poller_ = nullptr;
+  bool is_in_check_epoll_ = false;
+  bool is_released_ = false;
   const std::atomic<bool>* closing_flag_ = nullptr;
   ConnectionInfo info_;
   AuthorityId authority_id_ = 0;
@@ -98,6 +102,9 @@ class LinuxConnection final : public Connection {
 class LinuxPoller final : public Poller {
  public:
   LinuxPoller();
+  ~LinuxPoller() override { apply_check_updates(); }
+  LinuxPoller(const LinuxPoller&) = delete;
+  LinuxPoller& operator=(const LinuxPoller&) = delete;
 
   void add_connection(Connection& connection, std::uint64_t token) override;
   void remove_connection(Connection& connection) override;
@@ -113,15 +120,22 @@ class LinuxPoller final : public Poller {
  private:
   static constexpr std::size_t kMaxEventCount = 512;
 
-  // Returns false, with errno set, if the kernel refuses.
-  bool try_watch_connection(LinuxConnection& connection);
+  // Makes `connection` ready and closed, after epoll_ctl has failed and set errno.
+  void mark_unwatched(LinuxConnection& connection);
+  // Adds `connection` to check_epoll_ or removes it, as in epoll_: at once, or in a later wait_readable.
+  void request_check_update(LinuxConnection& connection);
+  void apply_check_updates();
+  void apply_check_update(LinuxConnection& connection);
+  bool try_lock_check_epoll() const;
   std::size_t report_buffered_connections(std::span<std::uint64_t> tokens);
 
   Epoll epoll_;
-  // The same connections, for has_input. epoll_wait sleeps on a mutex while another caller is stalled inside it, even
-  // with a timeout of 0, so each instance has one caller at a time.
+  // The same connections, for has_input. epoll_ctl, epoll_wait with a timeout of 0 and the close of a watched socket
+  // all sleep on one mutex while another caller is stalled, so each instance has one caller at a time.
   std::optional<Epoll> check_epoll_;
-  mutable std::atomic<bool> is_checking_ = false;
+  mutable std::atomic<bool> is_check_epoll_locked_ = false;
+  std::atomic<bool> has_check_updates_ = false;
+  IntrusiveQueue<LinuxConnection> check_updates_;
   LinuxConnection::List buffered_connections_;
   std::list<std::uint64_t> socket_tokens_;  // The address of each is the context of its datagram socket in epoll_.
   EventSemaphore buffered_signal_;          // In epoll_. Positive while buffered_connections_ is not empty.
