@@ -64,6 +64,10 @@ bool Arena::commit_memory() {
     if (errno == EINVAL) throw_error("the kernel lacks MADV_POPULATE_WRITE; a node needs Linux 5.14 or later");
     throw_memory_error("pre-touch", accessible_bytes_);
   });
+  // The pages keep their sizes. khugepaged would unmap small ones while it copies them into a huge page.
+  madvise(base_, accessible_bytes_, MADV_NOHUGEPAGE);
+  // A fork would write-protect every page in the parent.
+  madvise(base_, address_space_bytes_, MADV_DONTFORK);
   return mlock(base_, accessible_bytes_) == 0;
 }
 

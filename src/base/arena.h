@@ -42,6 +42,7 @@ class Arena final : public std::pmr::memory_resource {
   void shrink_address_space();
 
   // Pre-touches all allocated memory. Returns whether the resource limits allowed locking it too.
+  // From then on, a child of fork() does not inherit the arena.
   bool commit_memory();
 
  private:

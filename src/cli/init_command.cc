@@ -8,6 +8,7 @@
 #include "config/config_file.h"
 #include "config/config_keys.h"
 #include "flatlog/ledger.h"
+#include "runtime/process_memory.h"
 #include "session/before_image_log.h"
 #include "stream/local_state.h"
 
@@ -77,8 +78,8 @@ void print_ledger_sizes(const Config& config, const ExpectedLoad& load) {
 void print_sizes(const Config& config, const ExpectedLoad& load) {
   const std::uint64_t state_bytes = measure_state_bytes(config);
   const BeforeImageLimits images = BeforeImageLimits::compute_limits(state_bytes);
-  const std::uint64_t memory_bytes =
-      state_bytes + (2 * images.queue_bytes) + images.heap_bytes + (config.ring_size_bytes * 5 / 4) + kBufferBytes;
+  const std::uint64_t memory_bytes = state_bytes + (2 * images.queue_bytes) + images.heap_bytes +
+                                     (config.ring_size_bytes * 5 / 4) + kBufferBytes + compute_max_tls_bytes(config);
   const std::uint64_t log_bytes = config.segment_count * config.segment_size_bytes;
   const std::uint64_t snapshot_bytes = state_bytes * 3 / 4;
   const std::uint64_t rate = load.peak_rate > 0 ? load.peak_rate : kExampleRate;

@@ -12,6 +12,7 @@ LinuxNetworkOptions make_client_network_options(const Config& config, std::strin
 LinuxNetworkOptions make_node_network_options(const Config& config, ReplicaId id) {
   LinuxNetworkOptions options = make_client_network_options(config, get_node_certificate_name(id));
   options.node_id = id;
+  options.max_tls_session_count = config.max_connections;  // A client process needs one for all its connections.
   options.node_directories.clear();
   options.listen_address = config.get_node(id).address;
   return options;

@@ -38,7 +38,9 @@ Closer::~Closer() {
 }
 
 std::unique_ptr<LinuxConnection> Closer::create_connection(FileDescriptor socket) {
-  return std::make_unique<LinuxConnection>(std::move(socket), released_connections_, state_.connection_count);
+  std::pmr::memory_resource& memory = *state_.options.connection_memory;
+  return std::unique_ptr<LinuxConnection>(
+      new (memory) LinuxConnection(std::move(socket), released_connections_, state_.connection_count, memory));
 }
 
 void Closer::close_connection(std::unique_ptr<LinuxConnection> connection) {

@@ -22,7 +22,7 @@ HandshakeResult describe_closure(const LinuxConnection& connection) {
 
 // On success, `connection` has its TlsStream.
 HandshakeResult advance_tls(TlsHandshake& tls, LinuxConnection& connection) {
-  connection.set_tls(tls.advance_handshake());
+  connection.set_tls(tls.advance_handshake(connection.get_memory()));
   if (connection.get_tls() != nullptr) return {DialStatus::kConnected};
   const std::optional<std::string>& failure = tls.get_failure();
   if (!failure) return {};

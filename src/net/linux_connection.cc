@@ -57,7 +57,7 @@ void LinuxConnection::set_info(const ConnectionInfo& info) {
   info_ = info;
   if (info.channel == Channel::kPeer) {
     shorten_retransmission_timeout(socket_.get());
-    datagram_socket_ = UdpSockets::connect_beside(socket_.get());
+    datagram_socket_ = UdpSockets::connect_beside(socket_.get(), get_memory());
   }
   if ((info.channel == Channel::kPeer || info.channel == Channel::kStream) && is_bbr_available())
     loss_adapter_.emplace();
@@ -77,7 +77,9 @@ PacketKeys LinuxConnection::derive_packet_keys(std::uint64_t channel_id) const {
   return tls_ == nullptr ? PacketKeys{} : tls_->derive_packet_keys(channel_id);
 }
 
-LinuxPoller::LinuxPoller() { epoll_.add_descriptor(buffered_signal_.get_descriptor(), EPOLLIN, nullptr); }
+LinuxPoller::LinuxPoller(std::pmr::memory_resource& memory) : buffered_connections_(&memory) {
+  epoll_.add_descriptor(buffered_signal_.get_descriptor(), EPOLLIN, nullptr);
+}
 
 void LinuxPoller::enable_input_checks() {
   check_epoll_.emplace().add_descriptor(buffered_signal_.get_descriptor(), EPOLLIN, nullptr);

@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/block_pool.h"
 #include "io/network.h"
 #include "net/intrusive_queue.h"
 #include "net/loss_adapter.h"
@@ -35,11 +36,14 @@ class RequestQueue {
 
 class LinuxPoller;
 
-class LinuxConnection final : public Connection {
+class LinuxConnection final : public Connection, public ResourceAllocated {
  public:
   LinuxConnection(FileDescriptor socket, RequestQueue<LinuxConnection>& release_queue,
-                  std::atomic<std::size_t>& connection_count)
-      : socket_(std::move(socket)), release_queue_(release_queue), connection_count_(connection_count) {
+                  std::atomic<std::size_t>& connection_count, std::pmr::memory_resource& memory)
+      : socket_(std::move(socket)),
+        release_queue_(release_queue),
+        connection_count_(connection_count),
+        spare_node_({this}, &memory) {
     ++connection_count_;
   }
   ~LinuxConnection() override { --connection_count_; }
@@ -58,6 +62,7 @@ class LinuxConnection final : public Connection {
   // Do not store the number: finish_setup changes it.
   [[nodiscard]] int get_socket() const { return socket_.get(); }
   [[nodiscard]] const FileDescriptor& get_descriptor() const { return socket_; }
+  [[nodiscard]] std::pmr::memory_resource& get_memory() const { return *spare_node_.get_allocator().resource(); }
   // Null in plaintext.
   [[nodiscard]] TlsStream* get_tls() const { return tls_.get(); }
   void set_tls(std::unique_ptr<TlsStream> tls) { tls_ = std::move(tls); }
@@ -75,7 +80,7 @@ class LinuxConnection final : public Connection {
 
  private:
   friend class LinuxPoller;
-  using List = std::list<LinuxConnection*>;
+  using List = std::pmr::list<LinuxConnection*>;
 
   FileDescriptor socket_;
   RevocationFilter::Registration registration_;  // It ends before socket_ is closed.
@@ -95,13 +100,14 @@ class LinuxConnection final : public Connection {
   RequestQueue<LinuxConnection>& release_queue_;
   std::atomic<std::size_t>& connection_count_;
   // One list node, which is spliced into the poller's list while TLS holds input. Splicing does not allocate.
-  List spare_node_{this};
+  List spare_node_;
   List::iterator node_ = spare_node_.begin();
 };
 
 class LinuxPoller final : public Poller {
  public:
-  LinuxPoller();
+  // `memory` is that of the connections.
+  explicit LinuxPoller(std::pmr::memory_resource& memory);
   ~LinuxPoller() override { apply_check_updates(); }
   LinuxPoller(const LinuxPoller&) = delete;
   LinuxPoller& operator=(const LinuxPoller&) = delete;

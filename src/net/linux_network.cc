@@ -1,6 +1,7 @@
 #include "net/linux_network.h"
 
 #include <fcntl.h>
+#include <openssl/crypto.h>
 #include <pthread.h>
 #include <sched.h>
 
@@ -48,6 +49,7 @@ class NetworkThread final : public EventHandler {
     is_stopping_.notify_one();
     wake_thread();
     thread_.join();
+    destruction_guard_.emplace();
   }
   NetworkThread(const NetworkThread&) = delete;
   NetworkThread& operator=(const NetworkThread&) = delete;
@@ -69,7 +71,7 @@ class NetworkThread final : public EventHandler {
     for (;;) {
       const Nanoseconds now_ns = read_monotonic_ns();
       signal_.finish_wait(now_ns);
-      if (is_stopping_.load()) return;
+      if (is_stopping_.load()) return release_openssl_thread_state();
       const Nanoseconds next_ns = run_due_work(now_ns);
       epoll_event event{};
       if (epoll_.wait_events({&event, 1}, signal_.start_wait(next_ns - now_ns)) == 1) {
@@ -79,6 +81,12 @@ class NetworkThread final : public EventHandler {
       }
     }
     is_stopping_.wait(false);  // The end of a thread also calls OpenSSL.
+  }
+
+  // The end of the thread would do it without the guard.
+  static void release_openssl_thread_state() {
+    const OpensslCleanupGuard guard;
+    if (!has_openssl_cleanup_started()) OPENSSL_thread_stop();
   }
 
   // Returns the time of the next work.
@@ -93,6 +101,7 @@ class NetworkThread final : public EventHandler {
         {connector_.run_due_work(now_ns), acceptor_.run_due_work(now_ns), closer_.run_due_work(now_ns), reload_at_ns_});
   }
 
+  std::optional<OpensslCleanupGuard> destruction_guard_;  // Held while the other members free their handshakes.
   NetworkState& state_;
   Epoll epoll_;
   RequestSignal signal_;
@@ -120,7 +129,9 @@ class LinuxNetwork final : public Network {
     }
   }
 
-  std::unique_ptr<Poller> create_poller() override { return std::make_unique<LinuxPoller>(); }
+  std::unique_ptr<Poller> create_poller() override {
+    return std::make_unique<LinuxPoller>(*state_.options.connection_memory);
+  }
 
   std::unique_ptr<Dialer> create_dialer() override {
     return threads_[dialer_count_.fetch_add(1) % threads_.size()]->create_dialer();
@@ -168,6 +179,16 @@ class LinuxNetwork final : public Network {
 
 std::unique_ptr<Network> create_linux_network(const LinuxNetworkOptions& options) {
   return std::make_unique<LinuxNetwork>(options);
+}
+
+std::size_t compute_max_tls_bytes(const LinuxNetworkOptions& options, std::size_t client_count,
+                                  std::size_t bulk_count) {
+  // OpenSSL 3.0 takes 12 KiB for a session with one P-256 certificate. This leaves room for an intermediate.
+  constexpr std::size_t kSessionBytes = 24 * kKibibyte;
+  constexpr std::size_t kHandshakeBytes = 128 * kKibibyte;
+  if (!options.tls) return 0;
+  return (options.max_tls_session_count * kSessionBytes) + (options.max_pending_handshakes * kHandshakeBytes) +
+         TlsStream::compute_memory_bytes(client_count + bulk_count, bulk_count);
 }
 
 std::size_t reserve_descriptors(std::size_t descriptor_count) {

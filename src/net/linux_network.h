@@ -5,6 +5,7 @@
 #include <functional>
 #include <limits>
 #include <memory>
+#include <memory_resource>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -38,6 +39,9 @@ struct LinuxNetworkOptions {
   // No connection is accepted while this many are open, so that descriptors remain for the node's own use. Clients get
   // fewer, which leaves room for the other channels.
   std::size_t max_connection_count = std::numeric_limits<std::size_t>::max();
+  std::size_t max_tls_session_count = 4096;  // That a node keeps for resumption.
+  // Has all that hot threads use of a connection. It is thread-safe, and outlives the Network.
+  std::pmr::memory_resource* connection_memory = std::pmr::new_delete_resource();
   HostLookup lookup_host = lookup_system_host;
   // A TLS connection replaces its sending key after this much data, within the AES-GCM limit of RFC 8446.
   std::size_t key_update_interval_bytes = 128 * kGibibyte;
@@ -47,6 +51,10 @@ struct LinuxNetworkOptions {
 // the port is in use, a TLS file is invalid, or listen_address is not loopback and neither `tls` nor
 // `insecure` is set. The Network must outlive everything that it creates.
 std::unique_ptr<Network> create_linux_network(const LinuxNetworkOptions& options);
+
+// Returns the most memory that TLS takes in a node with `client_count` client connections and `bulk_count` connections
+// of peers and subscribers.
+std::size_t compute_max_tls_bytes(const LinuxNetworkOptions& options, std::size_t client_count, std::size_t bulk_count);
 
 // Raises the soft limit of open descriptors to the hard limit, and grows the descriptor table now,
 // because growing it later stalls threads. Throws Error if `descriptor_count` exceeds the limit.

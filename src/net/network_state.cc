@@ -26,7 +26,8 @@ void RateLimitedLog::log_warning(std::string_view message) {
 NetworkState::NetworkState(LinuxNetworkOptions network_options)
     : options(std::move(network_options)), resolver(options.lookup_host) {
   if (options.tls) {
-    tls = std::make_unique<TlsContext>(*options.tls, options.cluster_id, options.node_id, options.certificate_expiries);
+    tls = std::make_unique<TlsContext>(*options.tls, options.cluster_id, options.node_id, options.certificate_expiries,
+                                       options.max_tls_session_count);
     revocations.load_files(*tls);
   }
   if (!options.listen_address) return;

@@ -130,11 +130,11 @@ std::unique_ptr<UdpSockets> UdpSockets::bind_beside(int tcp_socket, std::size_t 
 }
 
 // The kernel prefers a connected socket to the others on its port.
-std::unique_ptr<UdpSockets> UdpSockets::connect_beside(int tcp_socket) try {
+std::unique_ptr<UdpSockets> UdpSockets::connect_beside(int tcp_socket, std::pmr::memory_resource& memory) try {
   const std::optional<ConnectionAddresses> addresses = get_connection_addresses(tcp_socket);
   if (!addresses) return nullptr;
   const auto& [local, remote] = *addresses;
-  auto result = std::make_unique<UdpSockets>(local.storage.ss_family, 1);
+  std::unique_ptr<UdpSockets> result(new (memory) UdpSockets(local.storage.ss_family, 1, memory));
   const int socket = result->sockets_.front().get();
   set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
   set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 0);
@@ -160,7 +160,8 @@ std::unique_ptr<UdpSockets> UdpSockets::create_unbound(std::size_t socket_count)
   return std::make_unique<UdpSockets>(has_ipv6 ? AF_INET6 : AF_INET, socket_count);
 }
 
-UdpSockets::UdpSockets(int family, std::size_t socket_count) : family_(family) {
+UdpSockets::UdpSockets(int family, std::size_t socket_count, std::pmr::memory_resource& memory)
+    : family_(family), sockets_(&memory) {
   while (sockets_.size() < socket_count) {
     sockets_.push_back(adopt_descriptor(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
     const int descriptor = sockets_.back().get();

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/block_pool.h"
 #include "base/units.h"
 #include "io/datagram.h"
 #include "os/file_descriptor.h"
@@ -15,7 +16,7 @@ namespace flatlog {
 // Returns zeros unless `address` is a sockaddr_in or sockaddr_in6.
 IpEndpoint convert_to_endpoint(const sockaddr& address);
 
-class UdpSockets final : public DatagramSockets {
+class UdpSockets final : public DatagramSockets, public ResourceAllocated {
  public:
   // Of each direction. The kernel limits them to net.core.rmem_max and wmem_max.
   static constexpr std::uint32_t kBufferBytes = 4 * kMebibyte;
@@ -26,11 +27,13 @@ class UdpSockets final : public DatagramSockets {
   // One socket with the addresses and port numbers of the connected `tcp_socket`, which ignores Datagram::remote when
   // it sends, and leaves the datagram of any other sender empty. Returns null if that port is in use or no descriptor
   // is left.
-  static std::unique_ptr<UdpSockets> connect_beside(int tcp_socket);
+  static std::unique_ptr<UdpSockets> connect_beside(
+      int tcp_socket, std::pmr::memory_resource& memory = *std::pmr::new_delete_resource());
   // Each socket gets an ephemeral port when it first sends.
   static std::unique_ptr<UdpSockets> create_unbound(std::size_t socket_count);
 
-  UdpSockets(int family, std::size_t socket_count);
+  UdpSockets(int family, std::size_t socket_count,
+             std::pmr::memory_resource& memory = *std::pmr::new_delete_resource());
 
   std::size_t receive_datagrams(std::size_t socket_index, std::span<Datagram> datagrams) override;
   void send_datagrams(std::size_t socket_index, std::span<const Datagram> datagrams) override;
@@ -51,7 +54,7 @@ class UdpSockets final : public DatagramSockets {
   std::size_t route_mtu_bytes_ = 0;
   std::size_t receive_buffer_bytes_ = 0;
   bool selects_source_ = false;  // Bound to all addresses of the host, of which a client accepts only one.
-  std::vector<FileDescriptor> sockets_;
+  std::pmr::vector<FileDescriptor> sockets_;
 };
 
 }  // namespace flatlog

@@ -1,1 +1,1 @@
-target_link_libraries(flatlog_runtime PRIVATE flatlog_allocation_counter flatlog_ledger PkgConfig::microhttpd)
+target_link_libraries(flatlog_runtime PRIVATE flatlog_allocation_counter flatlog_ledger PkgConfig::microhttpd uring)

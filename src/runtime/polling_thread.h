@@ -72,6 +72,8 @@ class PollingThread {
   [[nodiscard]] const ThreadPlan& get_plan() const { return plan_; }
   // Returns after request_stop.
   void run_loop();
+  // Returns once run_loop has touched all memory that it allocates.
+  void wait_until_started() const { thread_id_.wait(0); }
   void request_stop();
   // Any thread. Makes a system call only if the thread sleeps.
   void wake_up();

@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/logging.h"
+#include "client/endpoint.h"
 #include "os/host_resources.h"
 #include "os/linux_clock.h"
 
@@ -33,22 +34,35 @@ std::uint64_t wait_for_memory(std::uint64_t needed_bytes, const std::function<st
   return available_bytes;
 }
 
-void commit_arena(Arena& arena, std::size_t stream_heap_bytes, std::size_t image_heap_bytes) {
-  const std::size_t needed_bytes = arena.get_used_bytes() + stream_heap_bytes + image_heap_bytes;
+std::size_t compute_max_tls_bytes(const Config& config) {
+  constexpr std::size_t kExcessConnectionCount = 256;  // Those above max_connections, and admin connections.
+  constexpr std::size_t kConnectionCountPerNode = 4;   // Peer and stream connections, dialed and accepted.
+  return compute_max_tls_bytes(make_node_network_options(config, config.nodes.front().id),
+                               config.max_connections + kExcessConnectionCount,
+                               config.max_subscribers + (config.nodes.size() * kConnectionCountPerNode));
+}
+
+void commit_arena(Arena& arena, const OnDemandMemory& on_demand) {
+  constexpr std::size_t kProgramBytes = 16 * kMebibyte;  // Static data, stacks and small heap objects.
+  const std::size_t needed_bytes =
+      arena.get_used_bytes() + kProgramBytes + on_demand.image_bytes + on_demand.stream_bytes + on_demand.tls_bytes;
   std::string budget = fmt::format("{} MiB", needed_bytes / kMebibyte);
   for (const auto& [category, size_bytes] : arena.get_budget()) {
     budget += fmt::format(", {} {}", category, size_bytes / kMebibyte);
   }
-  if (image_heap_bytes != 0) budget += fmt::format(", before-images up to {}", image_heap_bytes / kMebibyte);
-  budget += fmt::format(", consumers up to {}", stream_heap_bytes / kMebibyte);
+  budget += fmt::format(", program {}", kProgramBytes / kMebibyte);
+  for (const auto& [category, size_bytes] : {std::pair{"before-images", on_demand.image_bytes},
+                                             {"consumers", on_demand.stream_bytes},
+                                             {"TLS", on_demand.tls_bytes}}) {
+    if (size_bytes != 0) budget += fmt::format(", {} up to {}", category, size_bytes / kMebibyte);
+  }
   LinuxClock clock;
   const std::uint64_t available_bytes =
       wait_for_memory(needed_bytes, [] { return read_available_memory_bytes(); }, clock);
   if (needed_bytes > available_bytes) {
     throw_error(
         "the replica needs more memory than the {} MiB available: {}; lower ring_size_mib, max_window_slots, "
-        "max_subscribers or the "
-        "state machine's capacities, or add memory",
+        "max_connections, max_subscribers or the state machine's capacities, or add memory",
         available_bytes / kMebibyte, budget);
   }
   log_message(LogLevel::kInfo, "memory budget: {}", budget);
@@ -61,7 +75,8 @@ void commit_arena(Arena& arena, std::size_t stream_heap_bytes, std::size_t image
   }
 }
 
-void populate_writable_pages() {
+std::vector<WritableMapping> list_writable_mappings(std::size_t max_anonymous_bytes) {
+  std::vector<WritableMapping> mappings;
   std::ifstream maps("/proc/self/maps");
   for (std::string line; std::getline(maps, line);) {
     std::istringstream fields(line);
@@ -70,13 +85,22 @@ void populate_writable_pages() {
     char separator = 0;
     std::string permissions;
     fields >> std::hex >> start >> separator >> end >> permissions;
-    // Large anonymous mappings are the arena, thread stacks and sanitizer shadows.
     const bool is_named = line.find_first_of("/[") != std::string::npos;
-    if (!permissions.starts_with("rw") || (!is_named && end - start >= 4 * kMebibyte)) continue;
-    madvise(std::bit_cast<void*>(start), end - start, MADV_POPULATE_WRITE);
+    if (!permissions.starts_with("rw") || (!is_named && end - start > max_anonymous_bytes)) continue;
+    mappings.push_back({{std::bit_cast<std::byte*>(start), end - start}, permissions.ends_with('s')});
+  }
+  return mappings;
+}
+
+void populate_writable_pages() {
+  // Larger anonymous mappings are the arena, thread stacks and sanitizer shadows.
+  for (const WritableMapping& mapping : list_writable_mappings((4 * kMebibyte) - 1)) {
+    madvise(mapping.bytes.data(), mapping.bytes.size(), MADV_POPULATE_WRITE);
   }
 }
 
-void lock_program_memory() { mlockall(MCL_CURRENT | MCL_ONFAULT); }
+bool lock_program_memory(LockedMappings mappings) {
+  return mlockall(MCL_CURRENT | MCL_ONFAULT | (mappings == LockedMappings::kCurrentAndFuture ? MCL_FUTURE : 0)) == 0;
+}
 
 }  // namespace flatlog

@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "base/block_pool.h"
 #include "base/logging.h"
 #include "base/parallel.h"
 #include "client/config_reloader.h"
@@ -28,6 +29,7 @@
 #include "runtime/host_status.h"
 #include "runtime/log_queue.h"
 #include "runtime/metrics_server.h"
+#include "runtime/page_pins.h"
 #include "runtime/process_memory.h"
 #include "runtime/revocation_keeper.h"
 #include "runtime/thread_runtime.h"
@@ -125,9 +127,13 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   const std::unique_ptr<Disk> log_disk = open_linux_disk(node.data_directory, disk_options);
   const std::unique_ptr<Disk> snapshot_disk =
       node.snapshot_directory == node.data_directory ? nullptr : open_linux_disk(node.snapshot_directory, disk_options);
+  Arena arena;
+  arena.request_huge_pages();
+  BlockPool connection_memory(arena);
   CertificateExpiries certificates;
   LinuxNetworkOptions network_options = make_node_network_options(config, id);
   network_options.certificate_expiries = &certificates;
+  network_options.connection_memory = &connection_memory;
   network_options.max_connection_count = descriptor_limit - config.segment_count - kNonConnectionDescriptorCount;
   const std::unique_ptr<Network> network = create_linux_network(network_options);
   const std::unique_ptr<MarkerPage> marker = open_marker_page(config.marker_directory, config.cluster_id, id);
@@ -142,8 +148,6 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   log_environment(node, cpu_map);
 
   LinuxClock clock;
-  Arena arena;
-  arena.request_huge_pages();
   ProcessStatistics statistics{.process_id = static_cast<std::uint32_t>(getpid())};
   std::random_device device;
   published->version_secret = std::uniform_int_distribution<std::uint64_t>()(device);
@@ -171,7 +175,9 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   const MetricsServer metrics(config, id, type, [&] { return replica.get_metrics(); });
 
   set_parallel_cpus(list_startup_cpus(cpu_map, is_alone_on_host(config, node)));
-  commit_arena(arena, FrameSender::compute_max_heap_bytes(config), replica.get_max_image_bytes());
+  commit_arena(arena, {.image_bytes = replica.get_max_image_bytes(),
+                       .stream_bytes = FrameSender::compute_max_heap_bytes(config),
+                       .tls_bytes = compute_max_tls_bytes(config)});
   replica.recover();
   set_parallel_cpus({});
   records.check_last_index(replica.get_status().last_index);
@@ -181,7 +187,11 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   populate_code_pages();
   populate_writable_pages();
   const ThreadRuntime runtime(config, cpu_map, layout, replica, clock, statistics);
-  lock_program_memory();
+  std::optional<PagePins> page_pins;
+  if (lock_program_memory(cpu_map.is_dedicated ? LockedMappings::kCurrentAndFuture : LockedMappings::kCurrent) &&
+      cpu_map.is_dedicated) {
+    page_pins.emplace();
+  }
   for (Nanoseconds next_host_status_ns = 0; !replica.is_ready_to_exit();) {
     if (clock.get_monotonic_ns() >= next_host_status_ns) {
       statistics.host.store(read_host_status(node, certificates, clock));

@@ -63,6 +63,12 @@ BeforeImageLog::BeforeImageLog(std::span<TableSet* const> table_sets, Arena& are
 
 BeforeImageLog::~BeforeImageLog() { abort_views(); }
 
+std::size_t BeforeImageLog::compute_max_heap_bytes() const {
+  std::size_t index_bytes = 0;
+  for (const Recorder& recorder : recorders_) index_bytes += ImageStore::compute_index_bytes(recorder.table);
+  return limits_.heap_bytes - limits_.get_reserved_bytes() + (kSlotCount * index_bytes);
+}
+
 BeforeImageLog::Recorder::Recorder(BeforeImageLog& log, TableStorage& storage, ImageQueue& image_queue,
                                    std::size_t number, Arena& arena)
     : table(storage),

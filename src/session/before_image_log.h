@@ -68,6 +68,8 @@ class BeforeImageLog {
   // Whether so many images are stored that the readers should not pause.
   [[nodiscard]] bool is_filling() const { return stored_bytes_ > limits_.heap_bytes / 4; }
   [[nodiscard]] const BeforeImageLimits& get_limits() const { return limits_; }
+  // Returns the most that the log allocates outside the arena.
+  [[nodiscard]] std::size_t compute_max_heap_bytes() const;
 
  private:
   using SlotMask = std::uint8_t;

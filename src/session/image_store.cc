@@ -1,6 +1,7 @@
 #include "session/image_store.h"
 
 #include <algorithm>
+#include <climits>
 #include <utility>
 
 #include "base/bytes.h"
@@ -38,6 +39,10 @@ ImageStore::ImageStore(const TableStorage& table, ImageChunkPool& pool)
       pool_(pool),
       blocks_(SnapshotView::count_blocks(table.capacity)),
       stored_bitmap_(blocks_.size() * kTableBlockRowCount / kBitsPerWord) {}
+
+std::size_t ImageStore::compute_index_bytes(const TableStorage& table) {
+  return SnapshotView::count_blocks(table.capacity) * (sizeof(Block) + (kTableBlockRowCount / CHAR_BIT));
+}
 
 bool ImageStore::add_image(std::size_t index, Bytes image) {
   std::uint64_t& word = stored_bitmap_[index / kBitsPerWord];

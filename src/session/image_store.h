@@ -45,6 +45,9 @@ class ImageStore {
  public:
   ImageStore(const TableStorage& table, ImageChunkPool& pool);
 
+  // Returns what a store of `table` allocates outside the pool.
+  static std::size_t compute_index_bytes(const TableStorage& table);
+
   void prefetch_row(std::size_t index) const {
     prefetch_for_write(&stored_bitmap_[index / kBitsPerWord]);
     const Block& block = blocks_[index / kTableBlockRowCount];

@@ -11,7 +11,6 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/logging.h"
-#include "os/code_pages.h"
 #include "tls/openssl_cleanup.h"
 #include "tls/tls_handshake.h"
 
@@ -80,15 +79,21 @@ AuthorityId get_remote_authority_id(const SSL& ssl) {
   return load_struct<AuthorityId>(Bytes(static_cast<const std::byte*>(data), size_bytes));
 }
 
-TlsContext::TlsContext(TlsFiles files, ClusterId cluster_id, ReplicaId node_id, CertificateExpiries* expiries)
+TlsContext::TlsContext(TlsFiles files, ClusterId cluster_id, ReplicaId node_id, CertificateExpiries* expiries,
+                       std::size_t max_session_count)
     : files_(std::move(files)),
       cluster_id_(cluster_id),
       node_id_(node_id),
       expiries_(expiries),
+      max_session_count_(max_session_count),
       file_versions_(read_file_versions()),
       context_(load_context()),
-      is_promoted_(!has_learner_certificate(*context_)) {
-  populate_code_pages();
+      is_promoted_(!has_learner_certificate(*context_)) {}
+
+TlsContext::~TlsContext() {
+  const OpensslCleanupGuard guard;
+  sessions_.clear();
+  context_.reset();
 }
 
 SslPointer TlsContext::create_ssl() {
@@ -188,7 +193,11 @@ TlsContext::ContextPointer TlsContext::load_context() const {
   ERR_clear_error();
   ContextPointer context(SSL_CTX_new(TLS_method()));
   configure_protocol(context.get());
-  (node_id_ != 0 ? enable_ticket_issuing : enable_ticket_requests)(*context);
+  if (node_id_ != 0) {
+    enable_ticket_issuing(*context, max_session_count_);
+  } else {
+    enable_ticket_requests(*context);
+  }
   SSL_CTX_set_cert_verify_callback(context.get(), verify_and_limit_session, nullptr);
   check_openssl(SSL_CTX_load_verify_file(context.get(), files_.ca_path.c_str()) == 1,
                 "load CA certificate " + files_.ca_path.native());

@@ -23,8 +23,12 @@ class TlsContext {
  public:
   // Throws Error if a file is invalid. A node's certificate must also be current, issued by the CA,
   // and name `cluster_id` and `node_id`. `node_id` is 0 in a client. A node records its own and its clients'
-  // expiries in `expiries`, if set.
-  TlsContext(TlsFiles files, ClusterId cluster_id, ReplicaId node_id, CertificateExpiries* expiries = nullptr);
+  // expiries in `expiries`, if set, and can resume the last `max_session_count` sessions.
+  TlsContext(TlsFiles files, ClusterId cluster_id, ReplicaId node_id, CertificateExpiries* expiries = nullptr,
+             std::size_t max_session_count = 1);
+  ~TlsContext();
+  TlsContext(const TlsContext&) = delete;
+  TlsContext& operator=(const TlsContext&) = delete;
 
   SslPointer create_ssl();
   // As create_ssl, but offers to resume the session that was stored for `recipient_id`, if it is current.
@@ -57,6 +61,7 @@ class TlsContext {
   ClusterId cluster_id_;
   ReplicaId node_id_;
   CertificateExpiries* expiries_;
+  std::size_t max_session_count_;
   std::string file_versions_;          // Of the files in use.
   std::string refused_file_versions_;  // Of the files whose refusal was last logged.
   std::mutex mutex_;

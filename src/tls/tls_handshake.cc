@@ -86,7 +86,7 @@ int TlsHandshake::exchange_messages() {
   return has_ticket_ && SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ ? 1 : result;
 }
 
-std::unique_ptr<TlsStream> TlsHandshake::advance_handshake() {
+std::unique_ptr<TlsStream> TlsHandshake::advance_handshake(std::pmr::memory_resource& memory) {
   ERR_clear_error();
   if (const int result = exchange_messages(); result != 1) {
     const int error = SSL_get_error(ssl_.get(), result);
@@ -108,7 +108,7 @@ std::unique_ptr<TlsStream> TlsHandshake::advance_handshake() {
   if (length_code >= TLSEXT_max_fragment_length_512 && length_code <= TLSEXT_max_fragment_length_4096) {
     parameters_.max_content_bytes = std::size_t{256} << length_code;  // RFC 6066, section 4.
   }
-  return std::make_unique<TlsStream>(socket_, parameters_);
+  return std::unique_ptr<TlsStream>(new (memory) TlsStream(socket_, parameters_, memory));
 }
 
 std::string TlsHandshake::describe_failure(int error) const {

@@ -23,8 +23,8 @@ class TlsHandshake {
   TlsHandshake& operator=(const TlsHandshake&) = delete;
 
   // Returns the stream once the handshake is complete, and must not be called after that or after a failure.
-  // Returns null if the handshake failed or waits for the socket.
-  std::unique_ptr<TlsStream> advance_handshake();
+  // Returns null if the handshake failed or waits for the socket. The stream is allocated from `memory`.
+  std::unique_ptr<TlsStream> advance_handshake(std::pmr::memory_resource& memory = *std::pmr::new_delete_resource());
   // Returns nullopt unless the handshake failed. The text is empty if the socket closed without a TLS error.
   [[nodiscard]] const std::optional<std::string>& get_failure() const { return failure_; }
   // Precondition: the handshake is complete.

@@ -13,7 +13,6 @@ constexpr std::string_view kTicketProtocolList = "\016flatlog-ticket";
 constexpr std::int64_t kMaxSessionLifetimeS = 3600;
 // OpenSSL starts the lifetime at the ticket, which is at most a handshake timeout after the verification.
 constexpr std::int64_t kExpiryMarginS = 60;
-constexpr int kMaxCachedSessionCount = 20'000;
 
 int select_protocol(SSL* ssl, const unsigned char** name, unsigned char* name_size_bytes, const unsigned char* list,
                     unsigned list_size_bytes, void* /*context*/) {
@@ -27,11 +26,12 @@ int select_protocol(SSL* ssl, const unsigned char** name, unsigned char* name_si
 
 }  // namespace
 
-void enable_ticket_issuing(SSL_CTX& context) {
+void enable_ticket_issuing(SSL_CTX& context, std::size_t max_session_count) {
   // A self-contained ticket would hold the client's certificate, and decoding that is the largest cost of a handshake.
   SSL_CTX_set_options(&context, SSL_OP_NO_TICKET);
   SSL_CTX_set_session_cache_mode(&context, SSL_SESS_CACHE_SERVER);
-  SSL_CTX_sess_set_cache_size(&context, kMaxCachedSessionCount);
+  // OpenSSL counts the new session before it evicts, and takes 0 for no limit.
+  SSL_CTX_sess_set_cache_size(&context, max_session_count + 1);
   SSL_CTX_set_alpn_select_cb(&context, select_protocol, nullptr);
   check_openssl(
       SSL_CTX_set_session_id_context(&context, get_octets(kTicketProtocolList), kTicketProtocolList.size()) == 1,

@@ -11,8 +11,9 @@ namespace flatlog {
 
 using SessionPointer = OpensslPointer<SSL_SESSION, SSL_SESSION_free>;
 
-// A node sends one ticket after each full handshake in which the dialing side requested it.
-void enable_ticket_issuing(SSL_CTX& context);
+// A node sends one ticket after each full handshake in which the dialing side requested it. It keeps the last
+// `max_session_count` sessions.
+void enable_ticket_issuing(SSL_CTX& context, std::size_t max_session_count);
 void enable_ticket_requests(SSL_CTX& context);
 // Returns whether a ticket follows the completed handshake of `ssl`.
 bool is_ticket_negotiated(const SSL& ssl);

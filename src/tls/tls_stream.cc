@@ -20,8 +20,8 @@ constexpr std::array<std::uint8_t, 5> kKeyUpdateMessage{SSL3_MT_KEY_UPDATE, 0, 0
 
 // Resizes `buffer`, and makes each of `views` refer to the same part of it as before.
 template <typename... Views>
-void resize_buffer(std::vector<std::byte>& buffer, std::size_t size_bytes, Views&... views) {
-  std::vector<std::byte> resized(size_bytes);
+void resize_buffer(std::pmr::vector<std::byte>& buffer, std::size_t size_bytes, Views&... views) {
+  std::pmr::vector<std::byte> resized(size_bytes, buffer.get_allocator());
   copy_bytes(resized, buffer);
   ((views = MutableBytes(resized).subspan(views.empty() ? 0 : views.data() - buffer.data(), views.size())), ...);
   buffer = std::move(resized);
@@ -29,16 +29,21 @@ void resize_buffer(std::vector<std::byte>& buffer, std::size_t size_bytes, Views
 
 }  // namespace
 
-TlsStream::TlsStream(const FileDescriptor& socket, const TlsParameters& parameters)
+TlsStream::TlsStream(const FileDescriptor& socket, const TlsParameters& parameters, std::pmr::memory_resource& memory)
     : socket_(socket),
       side_(parameters.side),
-      input_buffer_(kMaxTlsRecordBytes),
-      output_buffer_(kOutputBufferBytes),
+      input_buffer_(kMaxTlsRecordBytes, &memory),
+      output_buffer_(kOutputBufferBytes, &memory),
       max_content_bytes_(parameters.max_content_bytes),
       key_update_interval_bytes_(parameters.key_update_interval_bytes),
       read_key_(parameters.read_secret, parameters.read_record_count),
       write_key_(parameters.write_secret, parameters.write_record_count),
       datagram_secret_(parameters.datagram_secret) {}
+
+std::size_t TlsStream::compute_memory_bytes(std::size_t stream_count, std::size_t enlarged_count) {
+  return (stream_count * (sizeof(TlsStream) + kMaxTlsRecordBytes + kOutputBufferBytes)) +
+         (enlarged_count * 2 * kBulkBufferBytes);
+}
 
 void TlsStream::enlarge_buffers() {
   resize_buffer(input_buffer_, kBulkBufferBytes, input_, unread_data_);

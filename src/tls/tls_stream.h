@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/block_pool.h"
 #include "io/network.h"
 #include "os/file_descriptor.h"
 #include "tls/packet_protection.h"
@@ -26,7 +27,7 @@ struct TlsParameters {
 
 // A TLS 1.3 connection after its handshake, over a non-blocking socket that the caller owns.
 // Section numbers refer to RFC 8446.
-class TlsStream {
+class TlsStream : public ResourceAllocated {
  public:
   struct Alert {
     int description = 0;  // An SSL_AD_ code.
@@ -34,7 +35,11 @@ class TlsStream {
   };
 
   // `socket` must outlive the stream. It may be renumbered between calls.
-  TlsStream(const FileDescriptor& socket, const TlsParameters& parameters);
+  TlsStream(const FileDescriptor& socket, const TlsParameters& parameters,
+            std::pmr::memory_resource& memory = *std::pmr::new_delete_resource());
+
+  // Returns the size of `stream_count` streams with their buffers, if `enlarged_count` have called enlarge_buffers.
+  static std::size_t compute_memory_bytes(std::size_t stream_count, std::size_t enlarged_count);
 
   // These have the contracts of Connection.
   TransferResult read_bytes(MutableBytes buffer);
@@ -75,7 +80,7 @@ class TlsStream {
   bool is_output_closed_ = false;
   std::optional<Alert> fatal_alert_;
 
-  std::vector<std::byte> input_buffer_;
+  std::pmr::vector<std::byte> input_buffer_;
   MutableBytes input_;               // The part of input_buffer_ that was received and not yet decrypted.
   Bytes unread_data_;                // The part before it that was decrypted and not yet returned.
   Nanoseconds arrival_time_ns_ = 0;  // Of the last bytes received.
@@ -83,7 +88,7 @@ class TlsStream {
   std::array<std::uint8_t, 5> message_prefix_{};
   std::size_t message_offset_ = 0;
 
-  std::vector<std::byte> output_buffer_;
+  std::pmr::vector<std::byte> output_buffer_;
   Bytes output_;                      // The part of output_buffer_ that the kernel has yet to accept.
   std::size_t unreported_bytes_ = 0;  // Were sealed, and not yet counted in a result of write_bytes.
   std::size_t max_content_bytes_;

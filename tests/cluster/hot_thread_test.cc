@@ -1,15 +1,15 @@
 // How the threads of a replica divide their work and their CPUs.
-#include <sys/mman.h>
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
-#include "base/allocation_counter.h"
-#include "base/arena.h"
+#include <sstream>
+
 #include "cluster/deposit_load.h"
 #include "cluster/test_cluster.h"
 #include "os/cpu_set.h"
 #include "protocol/client_messages.h"
+#include "support/memory_lock.h"
 
 namespace flatlog::cluster_test {
 namespace {
@@ -160,14 +160,7 @@ TEST(HotThreadTest, SequencerDrainsEachReadOfABurstWithoutQueueFull) {
 }
 
 TEST(HotThreadTest, CodeAndStacksAreLockedIfTheLimitAllows) {
-#ifdef FLATLOG_SANITIZER_ALLOCATOR
-  GTEST_SKIP() << "a sanitizer replaces mlockall with a no-op";
-#endif
-  {
-    const Arena address_space;
-    if (mlockall(MCL_CURRENT | MCL_ONFAULT) != 0) GTEST_SKIP() << "RLIMIT_MEMLOCK is limited";
-    munlockall();
-  }
+  if (!can_lock_all_memory()) GTEST_SKIP() << "RLIMIT_MEMLOCK is limited, or a sanitizer replaces mlockall";
   TestCluster cluster({.replica_count = 1});
   const pid_t process_id = cluster.get_nodes().get_process_id(cluster.start_cluster());
   wait_until("locked code and a locked stack", [&] {
@@ -177,6 +170,27 @@ TEST(HotThreadTest, CodeAndStacksAreLockedIfTheLimitAllows) {
       return mappings.find(" lo ", offset) < mappings.find('\n', offset);
     });
   });
+}
+
+// A network thread maps its heap at its first handshake.
+TEST(HotThreadTest, DedicatedNodeLocksLaterMappings) {
+  if (!can_lock_all_memory()) GTEST_SKIP() << "RLIMIT_MEMLOCK is limited, or a sanitizer replaces mlockall";
+  TestCluster cluster({.replica_count = 1, .overrides = {"thread_mode=auto"}, .init_arguments = {"--tls"}});
+  if (get_thread_affinity().size() < 12) GTEST_SKIP() << "the host has too few CPUs for dedicated threads";
+  cluster.set_key("thread_mode", R"("dedicated")");
+  const pid_t process_id = cluster.get_nodes().get_process_id(cluster.start_cluster());
+  const auto are_mappings_locked = [&] {
+    std::istringstream mappings(read_file(fmt::format("/proc/{}/smaps", process_id)));
+    for (std::string line; std::getline(mappings, line);) {
+      const auto has_flag = [&](const char* flag) { return line.find(flag) != std::string::npos; };
+      if (line.starts_with("VmFlags:") && has_flag(" wr ") && !has_flag(" sh ") && !has_flag(" lo ")) return false;
+    }
+    return true;
+  };
+  wait_until("locked mappings", are_mappings_locked);
+  for (int count = 0; count < 8; ++count) cluster.deposit_amount(1, 5);
+  cluster.run_request({"admin", "snapshot"});
+  EXPECT_TRUE(are_mappings_locked());
 }
 
 // A killed process frees its memory on the CPU of its last thread, which must not be one of the leader's.

@@ -63,9 +63,7 @@ class ServingSource final : public SnapshotSource, public Task {
   [[nodiscard]] bool is_computing_checksum() const { return images_.is_being_read(ViewPurpose::kChecksum); }
   // Of the last checkpoint that gets no state checksum, because it was replayed at the start or its view was aborted.
   [[nodiscard]] Index get_skipped_checkpoint_index() const { return skipped_checkpoint_index_; }
-  [[nodiscard]] std::size_t get_max_heap_bytes() const {
-    return images_.get_limits().heap_bytes - images_.get_limits().get_reserved_bytes();
-  }
+  [[nodiscard]] std::size_t get_max_heap_bytes() const { return images_.compute_max_heap_bytes(); }
 
  private:
   void record_rare_entry(const Entry& entry);

@@ -1,9 +1,11 @@
 #include "base/arena.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <vector>
 
 #include "support/property.h"
@@ -15,6 +17,22 @@ std::size_t count_resident_pages(MutableBytes bytes) {
   std::vector<unsigned char> page_flags(bytes.size() / getpagesize());
   EXPECT_EQ(mincore(bytes.data(), bytes.size(), page_flags.data()), 0);
   return std::ranges::count_if(page_flags, [](unsigned char flags) { return (flags & 1) != 0; });
+}
+
+// Either would make a thread that touches the memory fault.
+TEST(ArenaTest, CommittedMemoryIsExemptFromForkAndKhugepaged) {
+  Arena arena(64 * kMebibyte);
+  arena.request_huge_pages();
+  const std::span<std::byte> bytes = arena.allocate_array<std::byte>(kMebibyte);
+  arena.commit_memory();
+  std::ifstream mappings("/proc/self/smaps");
+  const std::string prefix = fmt::format("{:x}-", reinterpret_cast<std::uintptr_t>(bytes.data()));
+  std::string line;
+  while (std::getline(mappings, line) && !line.starts_with(prefix)) {
+  }
+  while (std::getline(mappings, line) && !line.starts_with("VmFlags:")) {
+  }
+  EXPECT_THAT(line, testing::AllOf(testing::HasSubstr(" dc "), testing::Not(testing::HasSubstr(" hg "))));
 }
 
 TEST(ArenaTest, AllocationsAreZeroedAlignedAndDisjoint) {

@@ -1,8 +1,11 @@
 #include "tls/tls_resumption.h"
 
+#include <link.h>
 #include <openssl/pem.h>
 
 #include <ctime>
+#include <deque>
+#include <future>
 
 #include "network_fixture.h"
 #include "tls/tls_context.h"
@@ -72,6 +75,34 @@ TEST_F(TlsResumptionTest, FurtherConnectionsResumeUntilTheNodeRestarts) {
     EXPECT_EQ(run_handshake(client, node), Outcome::kResumed);
     EXPECT_EQ(run_handshake(client, node), Outcome::kResumed);
   }
+}
+
+TEST_F(TlsResumptionTest, NodeKeepsOnlyItsLastSessions) {
+  constexpr std::size_t kMaxSessionCount = 3;
+  TlsContext node(node_files_, kClusterId, 1, nullptr, kMaxSessionCount);
+  std::deque<TlsContext> clients;
+  while (clients.size() < kMaxSessionCount + 2) {
+    ASSERT_EQ(run_handshake(clients.emplace_back(client_files_, kClusterId, 0), node), Outcome::kFull);
+  }
+  for (std::size_t index = 2; index < clients.size(); ++index) {
+    EXPECT_EQ(run_handshake(clients[index], node), Outcome::kResumed);
+  }
+  EXPECT_EQ(run_handshake(clients.front(), node), Outcome::kFull);
+}
+
+// The loader's mutex has no fork handler, so a child that inherits it as locked blocks in its own first use.
+TEST_F(TlsResumptionTest, ClientContextNeedsNoMutexOfTheLoader) {
+  const auto create_context = [&] { const TlsContext client(client_files_, kClusterId, 0); };
+  create_context();
+  std::future<void> creation;
+  std::function<int()> wait_for_creation = [&] {
+    creation = std::async(std::launch::async, create_context);
+    return creation.wait_for(std::chrono::seconds(60)) == std::future_status::ready ? 1 : -1;
+  };
+  const auto call_function = [](dl_phdr_info*, std::size_t, void* function) {
+    return (*static_cast<std::function<int()>*>(function))();
+  };
+  EXPECT_EQ(dl_iterate_phdr(call_function, &wait_for_creation), 1);
 }
 
 TEST_F(TlsResumptionTest, NodeRefusesATicketAfterItsCaIsRemoved) {

@@ -4,6 +4,7 @@
 
 #include "net/linux_connection.h"
 #include "network_fixture.h"
+#include "os/code_pages.h"
 #include "tls/tls_context.h"
 #include "tls/tls_handshake.h"
 
@@ -272,6 +273,7 @@ TEST_F(TlsTest, CorruptRecordClosesWithoutAllocatingOrFaulting) {
     return wait_until([&] { return connection.read_bytes(std::as_writable_bytes(std::span(record))).is_closed; });
   };
   bool are_both_closed = false;
+  populate_code_pages();
   std::thread([&] {
     expect_no_allocation_or_fault([&] { are_both_closed = wait_closed(*pair[1]) && wait_closed(*pair[0]); });
   }).join();

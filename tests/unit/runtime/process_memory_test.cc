@@ -32,10 +32,19 @@ TEST(ProcessMemoryTest, LowLockLimitWarnsWithTheActualAndTheRequiredLimit) {
     limit_locked_memory(64 * kKibibyte);
     Arena arena;
     static_cast<void>(arena.allocate_array<std::byte>(8 * kMebibyte));
-    commit_arena(arena, 0, 0);
+    commit_arena(arena, {});
     _exit(0);
   };
   EXPECT_EXIT(commit_under_limit(), testing::ExitedWithCode(0), "RLIMIT_MEMLOCK.* from 64 KiB to 12 MiB");
+}
+
+TEST(ProcessMemoryTest, BudgetIncludesTheLimitOfTls) {
+  const auto commit_with_tls = [] {
+    Arena arena;
+    commit_arena(arena, {.tls_bytes = 100 * kMebibyte});
+    _exit(0);
+  };
+  EXPECT_EXIT(commit_with_tls(), testing::ExitedWithCode(0), "memory budget: 116 MiB, program 16, TLS up to 100");
 }
 
 TEST(ProcessMemoryTest, CheckWaitsForAsLongAsMemoryIsBeingFreed) {
