@@ -287,7 +287,9 @@ SessionId ReplicatedState::apply_registration(const Entry& entry) {
   auto registration = load_struct<SessionRegistration>(entry.payload);
   if ((registration.window_size & kSessionSkipFlag) != 0) {
     registration.window_size &= ~kSessionSkipFlag;
-    extension_.session_counter.skip_numbers(registration.uses_counter, entry.header.timestamp_ns);
+    extension_.session_counter.skip_numbers(registration.uses_counter + entry.header.sequence,
+                                            entry.header.timestamp_ns);
+    if (entry.header.sequence != 0) extension_.needs_restore_skip = 0;
   }
   const Index index = entry.header.index;
   const std::uint64_t number =
@@ -377,19 +379,21 @@ void ReplicatedState::save_view(SnapshotView& view, SnapshotOutput& output) cons
   output.write_bytes(view_bytes(version));
   output.write_bytes(view_bytes(view.read_value(membership_)));
   if (version >= kExtendedStateFormatVersion) {
-    // Version 0.2 reads only the incarnations.
-    const std::uint64_t size_bytes =
-        extension.session_counter.has_started() ? sizeof(extension) : sizeof(IncarnationTable);
+    // Version 0.2 reads only the incarnations, and version 0.4 also the session counter.
+    std::uint64_t size_bytes = sizeof(IncarnationTable);
+    if (extension.session_counter.has_started()) size_bytes += sizeof(SessionCounter);
+    if (extension.needs_restore_skip != 0) size_bytes = sizeof(extension);
     output.write_bytes(view_bytes(size_bytes));
     output.write_bytes(view_bytes(extension).first(size_bytes));
   }
   if (version == kStateFormatVersion) operator_records_.save_view(view, output);
-  save_state(view.read_value(progress_), view, output);
+  save_state(view.read_value(progress_), view, StateContent::kSnapshot, output);
 }
 
-void ReplicatedState::save_state(const Progress& progress, SnapshotView& view, SnapshotOutput& output) const {
+void ReplicatedState::save_state(const Progress& progress, SnapshotView& view, StateContent content,
+                                 SnapshotOutput& output) const {
   output.write_bytes(view_bytes(progress));
-  sessions_.save_snapshot(view, output);
+  sessions_.save_snapshot(view, content, output);
   if (progress.settings.state_machine_id == 0) return;
   if (has_tables()) return table_machine_->save_view(view, output);
   state_machine_->save_snapshot(output);
@@ -447,7 +451,7 @@ std::uint64_t ReplicatedState::compute_unskipped_checksum(Index index) const {
   progress.applied_id.index = index;
   SnapshotView view;
   ChecksumOutput output;
-  save_state(progress, view, output);
+  save_state(progress, view, StateContent::kChecksumInput, output);
   return output.get_checksum();
 }
 
@@ -458,7 +462,7 @@ std::uint64_t ReplicatedState::compute_state_checksum() const {
 
 std::uint64_t ReplicatedState::compute_state_checksum(SnapshotView& view) const {
   ChecksumOutput output;
-  save_state(view.read_value(progress_), view, output);
+  save_state(view.read_value(progress_), view, StateContent::kChecksumInput, output);
   return output.get_checksum();
 }
 

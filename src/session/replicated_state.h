@@ -128,6 +128,7 @@ class ReplicatedState {
   void skip_to_index(Index index) {
     progress_.applied_id.index = index - 1;
     extension_.session_counter.skip_lost_numbers(index, progress_.timestamp_ns);
+    extension_.needs_restore_skip = 1;
   }
 
   [[nodiscard]] const EntryId& get_applied_id() const { return progress_.applied_id; }
@@ -151,6 +152,8 @@ class ReplicatedState {
     return *state_machine_;
   }
   [[nodiscard]] const SessionCounter& get_session_counter() const { return extension_.session_counter; }
+  // Whether the session counter may still return numbers of the cluster that this one was restored from.
+  [[nodiscard]] bool needs_restore_skip() const { return extension_.needs_restore_skip != 0; }
   [[nodiscard]] SessionTable& get_sessions() { return sessions_; }
   [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
 
@@ -166,6 +169,8 @@ class ReplicatedState {
   struct SnapshotExtension {
     IncarnationTable incarnations;
     SessionCounter session_counter;
+    // Affects no session id, but only what a leader logs: replicas that version 0.4 restored lack it.
+    std::uint64_t needs_restore_skip = 0;
 
     bool operator==(const SnapshotExtension&) const = default;
   };
@@ -188,7 +193,7 @@ class ReplicatedState {
   void check_results(const EntryHeader& header);
   void apply_settings(const ClusterSettings& settings);
   void load_extension(SnapshotInput& input);
-  void save_state(const Progress& progress, SnapshotView& view, SnapshotOutput& output) const;
+  void save_state(const Progress& progress, SnapshotView& view, StateContent content, SnapshotOutput& output) const;
 
   // All that the first step uses, on cache lines of their own.
   const StateMachineType& type_;

@@ -14,11 +14,18 @@ inline constexpr int kSessionSlotBits = 20;
 inline constexpr SessionId kSessionSlotMask = (SessionId{1} << kSessionSlotBits) - 1;
 // An id from the counter has this bit of its slot inverted, because after a restore any number may have been used.
 inline constexpr SessionId kSessionCounterBit = SessionId{1} << (kSessionSlotBits - 1);
-// In SessionRegistration::window_size: the counter first skips uses_counter numbers. Version 0.4, which would compute
-// another id, refuses that size.
+// In SessionRegistration::window_size: the counter first skips uses_counter + EntryHeader::sequence numbers. Version
+// 0.4, which would compute another id, refuses that size.
 inline constexpr std::uint32_t kSessionSkipFlag = std::uint32_t{1} << 31;
 inline constexpr std::uint32_t kMaxSessionSkipCount = std::uint32_t{1} << 22;
 inline constexpr std::uint8_t kSessionSkipFeatureLevel = 4;
+
+// Returns the count of numbers that separates a restored cluster's from the lost ones. `seed` differs between restores
+// of one backup.
+constexpr std::uint64_t compute_restore_skip_count(std::uint64_t seed) {
+  constexpr std::uint64_t kMinCount = std::uint64_t{1} << 35;  // 104 days of log time.
+  return kMinCount + (seed % kMinCount);
+}
 
 constexpr SessionId make_session_id(std::uint64_t number, std::uint64_t slot_bits) {
   const SessionId id = number << kSessionSlotBits | slot_bits;
@@ -31,7 +38,8 @@ constexpr std::size_t get_session_slot_index(SessionId id, Index registration_in
 }
 
 // Part of the replicated state. It follows log time, so a history that replaces another after a rollback of all disks
-// has other numbers. A restore puts it ahead of log time, and then each leader skips a random count instead.
+// has other numbers. The first registration after a restore puts it ahead of log time, and then each leader skips a
+// random count instead.
 struct SessionCounter {
   static constexpr int kTimeShift = 18;  // 44 bits last until the year 2116.
   // In last_number, and above the bits of an id: all nodes understand kSessionSkipFlag.
@@ -47,10 +55,12 @@ struct SessionCounter {
     last_number = (get_next_number(timestamp_ns) + count) | kSkipsBit;
   }
 
-  // For a restore at `timestamp_ns` that continues at `first_index`, which differs between restores of one backup.
+  // For a restore at `timestamp_ns` that continues at `first_index`. The result must equal that of version 0.4, which
+  // may restore another replica of the same cluster.
   void skip_lost_numbers(Index first_index, Nanoseconds timestamp_ns) {
-    constexpr std::uint64_t kMinDistance = std::uint64_t{1} << 35;  // 104 days of log time.
-    skip_numbers(kMinDistance + (first_index % kMinDistance), timestamp_ns);
+    constexpr Index kMinFirstIndex = (Index{1} << 44) - (Index{1} << 36);
+    if (first_index < kMinFirstIndex) return;
+    last_number = get_next_number(timestamp_ns) + compute_restore_skip_count(first_index);
   }
 
   // Log time is a lower bound, which separates the numbers of lost entries that started the counter from later ones.

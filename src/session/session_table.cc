@@ -76,7 +76,7 @@ const Session& SessionTable::insert_session(const Session::Replicated& replicate
   end_slot_index_ = std::max(end_slot_index_, slot_index + 1);
   ++session_count_;
   window_slot_count_ += window_size;
-  return sessions_.edit_row(slot_index) = Session{replicated};
+  return sessions_.edit_row(slot_index) = Session{.replicated = replicated, .command_mark = replicated.mark};
 }
 
 void SessionTable::close_session(const Session& session) {
@@ -91,7 +91,7 @@ void SessionTable::close_session(const Session& session) {
   sessions_.edit_row(slot_index) = Session{};
 }
 
-void SessionTable::save_snapshot(SnapshotView& view, SnapshotOutput& output) const {
+void SessionTable::save_snapshot(SnapshotView& view, StateContent content, SnapshotOutput& output) const {
   std::uint64_t remaining_count = view.read_value(session_count_);
   output.write_bytes(view_bytes(remaining_count));
   RowScanner scanner(view, sessions_);
@@ -99,7 +99,7 @@ void SessionTable::save_snapshot(SnapshotView& view, SnapshotOutput& output) con
     CHECK_LT(slot_index, sessions_.get_capacity());
     const Session& session = scanner.read_row();
     if (session.replicated.id == 0) continue;
-    save_session(view, session, slot_index, output);
+    save_session(view, session, slot_index, content, output);
     --remaining_count;
   }
   view.release_table(sessions_);
@@ -107,10 +107,12 @@ void SessionTable::save_snapshot(SnapshotView& view, SnapshotOutput& output) con
   view.release_table(window_slots_);
 }
 
-// Writes the session, each result at or above its mark, and an all-zero Outcome as the terminator.
-void SessionTable::save_session(SnapshotView& view, const Session& row, std::size_t slot_index,
+// Writes the session, each result at or above its command_mark, and an Outcome with index 0 as the terminator. The
+// terminator's sequence, which version 0.4 ignores, is the higher mark of a mark record, or 0.
+void SessionTable::save_session(SnapshotView& view, const Session& row, std::size_t slot_index, StateContent content,
                                 SnapshotOutput& output) const {
-  const Session::Replicated& session = row.replicated;
+  Session::Replicated session = row.replicated;
+  session.mark = row.command_mark;
   output.write_bytes(view_bytes(session));
   PageTable pages{};
   view.read_rows(page_tables_, slot_index, std::span(&pages, 1));
@@ -125,7 +127,8 @@ void SessionTable::save_session(SnapshotView& view, const Session& row, std::siz
     output.write_bytes(view_bytes(slot.outcome));
     output.write_bytes(slot.get_result());
   }
-  output.write_bytes(view_bytes(WindowSlot::Outcome{}));
+  const bool has_recorded_mark = content == StateContent::kSnapshot && row.replicated.mark > row.command_mark;
+  output.write_bytes(view_bytes(WindowSlot::Outcome{.sequence = has_recorded_mark ? row.replicated.mark : 0}));
 }
 
 void SessionTable::load_snapshot(SnapshotInput& input) {
@@ -142,7 +145,7 @@ void SessionTable::load_session(SnapshotInput& input) {
   const Session& session = insert_session(read_struct<Session::Replicated>(input));
   for (;;) {
     const auto outcome = read_struct<WindowSlot::Outcome>(input);
-    if (outcome.index == 0) return;
+    if (outcome.index == 0) return advance_mark(session, outcome.sequence);
     if (outcome.result_size_bytes > kMaxResultBytes) {
       throw_error("snapshot has result_size_bytes={}, above the limit of {}", outcome.result_size_bytes,
                   kMaxResultBytes);

@@ -40,6 +40,9 @@ struct alignas(kCacheLineBytes) Session {
     Sequence mark = 0;              // The lowest unfinished number.
   } replicated;
   Sequence end_sequence = 0;  // No command from this number on is applied. It follows from the results.
+  // The mark of the last command. It replaces replicated.mark in the state checksum, because a node that ran version
+  // 0.4 has ignored the mark records.
+  Sequence command_mark = 0;
 
   // The leader's view, which includes entries in flight. Valid only if admission_term is its term.
   Term admission_term = 0;
@@ -53,6 +56,11 @@ struct alignas(kCacheLineBytes) Session {
   Nanoseconds disconnect_time_ns = 0;  // The latest close of a connection that is no longer in connection_tokens.
 
   static constexpr Sequence kClosingMark = ~Sequence{0};
+};
+
+enum class StateContent : std::uint8_t {
+  kSnapshot,
+  kChecksumInput,  // Omits the marks of mark records.
 };
 
 // The registered sessions and their cached results. Windows consist of pages from one pool. The fields that are not
@@ -89,6 +97,7 @@ class SessionTable {
   void advance_window(const Session& session, Sequence mark, Sequence sequence) {
     Session& row = sessions_.edit_row(get_slot_index(session));
     row.replicated.mark = std::max(row.replicated.mark, mark);
+    row.command_mark = mark;
     row.end_sequence = std::max(row.end_sequence, sequence + 1);
   }
   // For a mark record.
@@ -133,7 +142,7 @@ class SessionTable {
   [[nodiscard]] std::size_t get_session_count() const { return session_count_; }
   [[nodiscard]] std::size_t get_window_slot_count() const { return window_slot_count_; }
 
-  void save_snapshot(SnapshotView& view, SnapshotOutput& output) const;
+  void save_snapshot(SnapshotView& view, StateContent content, SnapshotOutput& output) const;
   void load_snapshot(SnapshotInput& input);
 
  private:
@@ -162,7 +171,8 @@ class SessionTable {
   [[nodiscard]] std::size_t find_lowest_free_slot() const;
   void set_slot_used(std::size_t slot_index, bool is_used);
   const Session& insert_session(const Session::Replicated& replicated);
-  void save_session(SnapshotView& view, const Session& row, std::size_t slot_index, SnapshotOutput& output) const;
+  void save_session(SnapshotView& view, const Session& row, std::size_t slot_index, StateContent content,
+                    SnapshotOutput& output) const;
   void load_session(SnapshotInput& input);
 
   Table<Session> sessions_;

@@ -46,8 +46,7 @@ def start_replicas(cluster, node_ids, executable):
     cluster.wait_until_recovered()
 
 
-@pytest.mark.parametrize("retry_mark", [1, pytest.param(3, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a voter that returns as 0.4.0 ignores the mark record"))])
+@pytest.mark.parametrize("retry_mark", [1, 3])
 def test_voter_that_was_stopped_during_a_retry_has_the_same_state_after_its_upgrade(cluster, retry_mark):
     cluster.stop_nodes([1, 2, 3], signal.SIGTERM)
     start_replicas(cluster, [1, 2], EXECUTABLE)
@@ -64,10 +63,9 @@ def test_voter_that_was_stopped_during_a_retry_has_the_same_state_after_its_upgr
     assert_equal_states(cluster)
 
 
-@pytest.mark.parametrize("other_executable", [PREVIOUS_EXECUTABLE, pytest.param(EXECUTABLE, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the two versions of `restore` set different session counters"))],
-    ids=["one_version", "two_versions"])
-def test_replicas_that_were_restored_separately_grant_the_same_session_id(cluster, other_executable):
+@pytest.mark.parametrize("other_executable", [PREVIOUS_EXECUTABLE, EXECUTABLE], ids=["one_version", "two_versions"])
+@pytest.mark.parametrize("leader_id", [1, 2])
+def test_replicas_that_were_restored_separately_grant_the_same_session_id(cluster, other_executable, leader_id):
     directory = cluster.config_path.parent
     last_index = cluster.wait_for_leader().commit_index
     cluster.run("backup", f"--directory={directory / 'backup'}")
@@ -78,6 +76,7 @@ def test_replicas_that_were_restored_separately_grant_the_same_session_id(cluste
             restored.executable = executable
             restored.run("restore", f"--from={directory / 'backup'}", f"--replica={node_id}", f"--to={last_index}")
         start_replicas(restored, [1, 2, 3], EXECUTABLE)
+        restored.retry_admin_command("transfer-leadership", f"--replica={leader_id}")
         execute_request(restored, RequestType.REGISTER_SESSION, struct.pack("<Q", 64))
         assert_equal_states(restored)
     finally:

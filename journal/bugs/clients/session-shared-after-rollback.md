@@ -28,6 +28,10 @@ can apply no new log. A cluster that 0.5.0 restored, or whose counter 0.4.0's re
 
 **Tests.** `SessionRollbackScenario`, which replaces `LowIndexesKeepTheIdsOfEarlierVersions`, and clients/python/tests/test_rollback.py.
 
-**Remains.** An independent model tester ran `restore --replica` with 0.4.0 on one host and with 0.5.0 on two. The printed state checksum omits the session counter, which the two
-versions set differently. The replicas that disagree with the leader about the first session's id exit at its first command, so the restore must be repeated with one version.
-Setting the counter as 0.4.0 does could let a restored cluster grant the lost history's ids. `tests/acceptance/test_state_upgrade.py` has the expected failure.
+**A regression.** An independent model tester ran `restore --replica` with 0.4.0 on one host and with 0.5.0 on two. The printed state checksum omits the session counter, which the two
+versions set differently. The replicas that disagree with the leader about the first session's id exit at its first command.
+
+Now `restore` sets the counter as 0.4.0 does, and stores a flag that affects no id. A leader with that flag logs the large skip in its first registration, so all replicas get it from the log, whichever version restored them.
+While the leader lacks the flag, or has heard a member that runs 0.4.0, the cluster grants ids like one that 0.4.0 restored. Version 0.4.0 refuses a snapshot with the flag, and says so.
+A refusal of mixed restores through another first index was rejected, because consumers of 0.4.0 compute that index.
+Tests: `ReplicatedStateTest.RestoreSkipIsPendingUntilARegistrationLogsIt`, `SessionIdScenario.RestoredClusterSkipsTheLostNumbers`, and `tests/acceptance/test_state_upgrade.py` with either version's replica as the leader.

@@ -14,8 +14,13 @@ The first version applied commands twice in the simulator's random runs: a run o
 
 **Cost.** Such a retry waits for a commit, and gets `busy` while the log is full.
 
-**Remains.** An independent model tester showed that an unheard member which returns as 0.4 has another state checksum until the session's next command or its end. If it saves a snapshot and is upgraded
+**A regression.** An independent model tester showed that an unheard member which returns as 0.4 has another state checksum until the session's next command or its end. If it saves a snapshot and is upgraded
 within that time, the next state comparison declares it diverged, and it needs a rebuild. Logging every mark again when a member's feature level rises would miss a comparison that ran while the member was down for its upgrade, which it
-repeats when it catches up. Counting unheard members as old would bring the wrong answer back. `tests/acceptance/test_state_upgrade.py` has the expected failure.
+repeats when it catches up. Counting unheard members as old would bring the wrong answer back.
+
+The fix takes the record out of the checksummed state. A session also keeps the mark of its last command, and snapshots and the checksum have the session as 0.4 computes it from that mark.
+A snapshot stores a higher recorded mark in the terminator of the session's results, whose other fields 0.4 ignores, and the checksum has zeros there. That costs one store per command, into a cache line that
+the command writes anyway. A node that has missed the record still lacks the mark if it leads before the session's next command.
+Tests: `ReplicatedStateTest.MarkRecordIsInTheSnapshotButNotInTheChecksum`, and `tests/acceptance/test_state_upgrade.py` on real processes.
 
 **Tests.** `SessionScenario.MarkOfARetrySurvivesAFailover`, `UncommittedMarkGivesNoFinalReply` and `RetryWhoseMarkPassesOnlyAppliedNumbersWaitsForNoCommit`.

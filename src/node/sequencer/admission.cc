@@ -381,10 +381,7 @@ void Admission::admit_command(const RequestRecord& record, Session& session, Byt
 
 [[gnu::noinline]] void Admission::admit_retry(const Requester& requester, Session& session, Sequence mark,
                                               const WindowSlot* slot) {
-  const bool awaits_mark =
-      passes_open_number(session, mark) && !std::ranges::any_of(raft_.get_peers().get_others(), [](const Peer* peer) {
-        return peer->header.incarnation_id != 0 && peer->header.feature_level < kMarkRecordFeatureLevel;
-      });
+  const bool awaits_mark = passes_open_number(session, mark) && !has_heard_member_below(kMarkRecordFeatureLevel);
   if (slot != nullptr && !awaits_mark) return replies_.send_result(requester, *slot);
   // A datagram without a reply is sent again, whereas kBusy would say that its first copy was refused.
   if (requester.is_datagram() && !replies_.has_room_for_datagram()) return;

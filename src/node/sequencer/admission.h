@@ -105,6 +105,7 @@ class Admission {
   std::size_t drain_overdue_timers();
   // Returns whether the next registration makes the SessionCounter skip numbers. May request a poll of the observers.
   bool check_session_skip();
+  [[nodiscard]] bool has_heard_member_below(std::uint8_t feature_level) const;
   Index append_registration(SessionRegistration registration);
   [[nodiscard]] bool has_applied_term_start() const;
   [[nodiscard]] bool is_uncommitted_tail_too_long(std::size_t added_entry_count) const;

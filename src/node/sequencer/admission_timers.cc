@@ -31,14 +31,26 @@ bool Admission::check_session_skip() {
              kSessionSkipFeatureLevel;
 }
 
+bool Admission::has_heard_member_below(std::uint8_t feature_level) const {
+  return std::ranges::any_of(raft_.get_peers().get_others(), [&](const Peer* peer) {
+    return peer->header.incarnation_id != 0 && peer->header.feature_level < feature_level;
+  });
+}
+
 Index Admission::append_registration(SessionRegistration registration) {
-  if (check_session_skip()) {
+  EntryHeader fields{.type = EntryType::kRegisterSession};
+  if (state_.needs_restore_skip() && skip_term_ != raft_.get_vote_state().term &&
+      !has_heard_member_below(kSessionSkipFeatureLevel)) {
+    fields.sequence = compute_restore_skip_count(log_.get_last_id().checksum);
+  }
+  if (fields.sequence != 0 || check_session_skip()) {
     skip_term_ = raft_.get_vote_state().term;
     registration.window_size |= kSessionSkipFlag;
     // The checksum covers the timestamps of this term's entries, so it differs between histories.
     registration.uses_counter = static_cast<std::uint32_t>(1 + (log_.get_last_id().checksum % kMaxSessionSkipCount));
   }
-  return raft_.append_entry(EntryType::kRegisterSession, view_bytes(registration));
+  fields.payload_checksum = compute_payload_checksum(view_bytes(registration));
+  return raft_.append_entry(fields, view_bytes(registration));
 }
 
 void Admission::update_settings() {

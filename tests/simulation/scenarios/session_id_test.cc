@@ -40,6 +40,20 @@ TEST_P(SessionRollbackScenario, NoSessionIdOfALostHistoryIsGrantedAgain) {
 
 INSTANTIATE_TEST_SUITE_P(SessionId, SessionRollbackScenario, testing::Bool());
 
+TEST_F(SessionIdScenario, RestoredClusterSkipsTheLostNumbers) {
+  ClusterOptions options{.replica_count = 3, .node = {.is_restored = true}};
+  // At higher indexes, the restore itself moves the counter.
+  while (compute_restored_first_index(2, options.config.cluster_id) >> 43 != 0) ++options.config.cluster_id;
+  start_cluster(options);
+  RawClient client(get_cluster(), wait_for_leader());
+  const SessionId session_id = client.register_session();
+  const std::uint64_t number = session_id >> kSessionSlotBits;
+  EXPECT_GT(number, SessionCounter().get_next_number(get_node(1).get_clock().get_wall_ns()) +
+                        (compute_restore_skip_count(0) / 2));
+  EXPECT_EQ(client.register_session() >> kSessionSlotBits, number + 1);
+  converge_cluster();
+}
+
 TEST_F(SessionIdScenario, HighIndexesUseTheCounterAlsoWhileAMemberIsDown) {
   ClusterOptions options{.replica_count = 3};
   options.node.is_restored = true;

@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "protocol/mark_record.h"
 #include "support/property.h"
 
 namespace flatlog {
@@ -231,6 +232,43 @@ TEST(ReplicatedStateTest, RegistrationOfAnEarlierVersionKeepsItsIdAfterTheCounte
   register_and_close_session(instance);
   EXPECT_EQ(instance.apply_entry({.type = EntryType::kRegisterSession}, view_bytes(SessionRegistration{1, 64})),
             7U << 20);
+}
+
+TEST(ReplicatedStateTest, MarkRecordIsInTheSnapshotButNotInTheChecksum) {
+  std::set<std::uint64_t> checksums;
+  for (const Sequence mark : {1, 3}) {
+    Instance instance(kLimits);
+    instance.apply_entry({.type = EntryType::kSettings}, view_bytes(instance.state.get_local_settings()));
+    const SessionId id =
+        instance.apply_entry({.type = EntryType::kRegisterSession}, view_bytes(SessionRegistration{1, 64}));
+    for (const std::uint16_t sequence : {2, 3}) {
+      const auto mark_distance = static_cast<std::uint16_t>(sequence - 1);
+      instance.apply_entry(
+          {.session_id = id, .sequence = sequence, .mark_distance = mark_distance, .type = EntryType::kCommand},
+          view_bytes(sequence));
+    }
+    instance.apply_entry(encode_mark_record(id, mark), {});
+    Instance copy(kLimits);
+    copy.load_snapshot(instance.save_snapshot());
+    EXPECT_EQ(copy.state.get_sessions().find_session(id)->replicated.mark, mark);
+    checksums.insert({instance.state.compute_state_checksum(), copy.state.compute_state_checksum()});
+  }
+  EXPECT_EQ(checksums.size(), 1);
+}
+
+TEST(ReplicatedStateTest, RestoreSkipIsPendingUntilARegistrationLogsIt) {
+  Instance source(kLimits);
+  source.state.skip_to_index(Index{1} << 40);
+  Instance instance(kLimits);
+  instance.load_snapshot(source.save_snapshot());
+  EXPECT_FALSE(instance.state.get_session_counter().has_started());
+  register_and_close_session(instance);
+  EXPECT_TRUE(instance.state.needs_restore_skip());
+  instance.apply_entry({.sequence = compute_restore_skip_count(0), .type = EntryType::kRegisterSession},
+                       view_bytes(SessionRegistration{1, 64 | kSessionSkipFlag, 1}));
+  EXPECT_FALSE(instance.state.needs_restore_skip());
+  EXPECT_GT(instance.state.get_session_counter().last_number & ~SessionCounter::kSkipsBit,
+            compute_restore_skip_count(0));
 }
 
 TEST(SessionCounterTest, RestoresRepeatNoLostNumbersAlthoughLogTimeResumesEarlier) {
