@@ -46,7 +46,7 @@ LogReplay::LogReplay(AuditSource source, const StateMachineType& type, PageSize 
 void LogReplay::set_range(Index start_index, Index last_index) {
   start_index_ = start_index;
   last_index_ = last_index;
-  stream_ = access_.open_stream({}, last_index, source_.on_disconnect);
+  stream_ = access_.open_stream({}, last_index, /*needs_only_commands=*/false, source_.on_disconnect);
 }
 
 void LogReplay::set_latest_range(Index commit_index) {

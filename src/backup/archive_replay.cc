@@ -6,6 +6,8 @@
 namespace flatlog {
 namespace {
 
+constexpr std::size_t kMaxTrailingIdCount = 32;
+
 // Ends the load of a snapshot once `state` has its settings.
 class SettingsInput final : public SnapshotInput {
  public:
@@ -23,7 +25,7 @@ class SettingsInput final : public SnapshotInput {
 
 }  // namespace
 
-void replay_archive(const ArchiveReader& reader, Index last_index, ReplicatedState& state) {
+std::vector<EntryId> replay_archive(const ArchiveReader& reader, Index last_index, ReplicatedState& state) {
   std::optional<CorruptSnapshot> corruption;  // Of the newest snapshot.
   std::optional<EntryId> base_id;
   for (Index max_index = last_index; !base_id;) {
@@ -38,10 +40,13 @@ void replay_archive(const ArchiveReader& reader, Index last_index, ReplicatedSta
   const auto check_corruption_is_passed = [&] {
     if (corruption && state.get_applied_id().index <= corruption->get_last_index()) throw CorruptSnapshot(*corruption);
   };
+  std::vector trailing_ids{*base_id};
   ProgressLog progress("replaying the entries");
   try {
     reader.read_entries(base_id->index + 1, last_index, base_id, [&](const Entry& entry) {
       state.apply_entry(entry);
+      if (entry.header.type == EntryType::kCommand) trailing_ids.clear();
+      if (trailing_ids.size() < kMaxTrailingIdCount) trailing_ids.push_back(entry.get_id());
       progress.add_bytes(get_entry_size(entry.payload.size()));
     });
   } catch (const IncompleteArchive&) {
@@ -50,6 +55,7 @@ void replay_archive(const ArchiveReader& reader, Index last_index, ReplicatedSta
   }
   check_corruption_is_passed();
   if (state.get_applied_id().index == 0) throw_error("there is no entry to restore; the first entry has index 1");
+  return trailing_ids;
 }
 
 LoggedConfiguration read_last_configuration(const ArchiveReader& reader, ReplicatedState& state) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "archive/archive_reader.h"
 #include "session/replicated_state.h"
@@ -9,8 +10,9 @@
 namespace flatlog {
 
 // Brings the new `state` to `last_index`, or to the end of `reader` if that is kMaxIndex. The entries after an older
-// snapshot replace a corrupt one.
-void replay_archive(const ArchiveReader& reader, Index last_index, ReplicatedState& state);
+// snapshot replace a corrupt one. Returns the ids of the last command, or else of the snapshot's last entry, and of
+// the first few entries after it.
+std::vector<EntryId> replay_archive(const ArchiveReader& reader, Index last_index, ReplicatedState& state);
 
 struct LoggedConfiguration {
   ClusterSettings settings;

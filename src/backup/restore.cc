@@ -113,7 +113,7 @@ RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions&
   LocalState local(config, type);
   local.arena.request_huge_pages();
   ReplicatedState& state = local.state;
-  replay_archive(reader, options.last_index, state);
+  const std::vector<EntryId> trailing_ids = replay_archive(reader, options.last_index, state);
   if (!options.allows_changed_settings) check_parameters_are_kept(state, config_path);
   RestoreResult result{.last_index = state.get_applied_id().index, .last_timestamp_ns = state.get_timestamp_ns()};
   result.first_new_index = compute_restored_first_index(result.last_index + 1, config.cluster_id);
@@ -124,7 +124,8 @@ RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions&
     state.save_snapshot(background_output);
     background_output.flush_bytes();
   };
-  const InitialSnapshot snapshot{state.get_applied_id(), write_content, /*overlaps_log_creation=*/state.has_tables()};
+  InitialSnapshot snapshot{state.get_applied_id(), write_content, /*overlaps_log_creation=*/state.has_tables()};
+  for (const EntryId& id : trailing_ids) snapshot.term_starts.add_start(make_resume_point(id, result.first_new_index));
   const auto run_task = [&](std::size_t number) {
     if (number < ids.size()) return format_replica(config, ids[number], snapshot);
     result.state_checksum = state.compute_unskipped_checksum(result.last_index);

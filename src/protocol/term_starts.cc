@@ -11,10 +11,12 @@ bool are_conflicting(const TermStart& left, const TermStart& right) {
                                         : right.id.term > left.max_previous_term;
 }
 
+bool is_resume_point(const TermStart& start) { return start.id.term == 0 && start.max_previous_term != 0; }
+
 }  // namespace
 
 [[gnu::noinline]] void TermStarts::add_start(const TermStart& start) {
-  if (start.id.term <= get_last_term()) return;
+  if (is_resume_point(start) ? get_last_term() != 0 : start.id.term <= get_last_term()) return;
   if (count_ == kCapacity) remove_shortest_old_term();
   starts_[count_++] = start;
 }
@@ -40,9 +42,19 @@ void TermStarts::end_at_entry(const EntryId& last_id) {
 
 TermStart TermStarts::find_start(Term term) const {
   for (const TermStart& start : get_starts()) {
-    if (start.id.term == term) return start;
+    if (start.id.term == term && !is_resume_point(start)) return start;
   }
   return {};
+}
+
+std::optional<Index> TermStarts::find_resume_index(const EntryId& id) const {
+  for (const TermStart& start : get_starts()) {
+    if (is_resume_point(start) && start.id.index == id.index &&
+        (id.checksum == 0 || id.checksum == start.id.checksum)) {
+      return start.max_previous_term;
+    }
+  }
+  return std::nullopt;
 }
 
 bool TermStarts::has_conflict(const EntryId& id, const TermStart& term_start) const {

@@ -339,6 +339,7 @@ struct InitialSnapshot {
   EntryId last_id;
   std::function<void(SnapshotOutput&)> write_content;
   bool overlaps_log_creation = false;  // On another thread, since the encoding leaves the disk idle.
+  TermStarts term_starts{};
 };
 
 // Creates a founding member's directory. Throws Error if either disk already holds a replica's data.

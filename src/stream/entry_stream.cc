@@ -11,7 +11,8 @@ constexpr double kSufficientLogTimeSpeedup = 2;
 StreamPolicy make_policy(const EntryStreamOptions& options, const StreamTiming& timing) {
   // A snapshot replaces the log that an observer's consumers read, and no quorum depends on an observer.
   return {options.role, options.unavailable_timeout_ns,
-          options.role == ReaderRole::kObserver ? timing.probe_interval_ns : options.retention_timeout_ns};
+          options.role == ReaderRole::kObserver ? timing.probe_interval_ns : options.retention_timeout_ns,
+          options.needs_only_commands};
 }
 
 }  // namespace
@@ -232,8 +233,8 @@ bool EntryStream::start_next_attempt() {
   if (connection_) return true;
   if (selector_.has_finished_pass()) {
     close_connections();
-    if (const std::optional<Index> first_index = selector_.conclude_pass(get_next_index())) {
-      seek_after_entry({*first_index - 1, get_previous_id().term, get_previous_id().checksum});
+    if (const std::optional<EntryId> restored_id = selector_.conclude_pass(get_previous_id())) {
+      seek_after_entry(*restored_id);
       return true;
     }
   }

@@ -28,6 +28,8 @@ struct EntryStreamOptions {
   // With 0, it does not wait for a node that is full either. A subscriber waits as long for a stopped node.
   Nanoseconds retention_timeout_ns = 5 * kSecond;
   ReaderRole role = ReaderRole::kTool;
+  // Lets a subscriber skip the entries between the last command before a restore and the restored index.
+  bool needs_only_commands = false;
   ReplicaId local_id = 0;                                // Of the node that reads, which is never a source.
   ConnectionOffers* offers = nullptr;                    // If set, it outlives the stream.
   GapMemory* gap_memory = nullptr;                       // The same.

@@ -36,6 +36,7 @@ EntryStream LogAccess::open_live_stream(EntryStreamOptions options) {
 }
 
 std::unique_ptr<BackgroundStream> LogAccess::open_stream(const ReadPosition& position, Index last_index,
+                                                         bool needs_only_commands,
                                                          std::function<void(const Disconnect&)> on_disconnect) {
   if (archive_) get_archive()->check_one_history(last_index);
   const auto open_source = [&](const BackgroundStream::DisconnectHandler& handler) {
@@ -44,6 +45,7 @@ std::unique_ptr<BackgroundStream> LogAccess::open_stream(const ReadPosition& pos
                                                              .previous_checksum = position.previous_checksum,
                                                              .last_index = last_index,
                                                              .role = ReaderRole::kSubscriber,
+                                                             .needs_only_commands = needs_only_commands,
                                                              .gap_memory = &get_gap_memory(),
                                                              .on_disconnect = handler}),
                                            archive_ ? &*archive_ : nullptr);

@@ -29,8 +29,9 @@ class LogAccess {
   // Returns where a reader starts: `position` if it is a saved one or `start` needs no search. A search blocks, and
   // throws ClusterUnavailable and IndexNotRetained.
   ReadPosition find_start_position(const StartPoint& start, const ReadPosition& position);
-  // Opens a subscriber's stream. While its thread runs, it owns this object.
+  // Opens a subscriber's stream. While its thread runs, it owns this object. See EntryStreamOptions.
   std::unique_ptr<BackgroundStream> open_stream(const ReadPosition& position, Index last_index,
+                                                bool needs_only_commands,
                                                 std::function<void(const Disconnect&)> on_disconnect);
   // Precondition: get_remote_log() is not null.
   EntryStream open_live_stream(EntryStreamOptions options);

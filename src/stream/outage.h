@@ -51,6 +51,7 @@ struct Outage {
   std::optional<Membership> membership;        // Of a current node that lacks the next entry.
   std::size_t conflict_count = 0;              // Answers of current nodes that did not continue the last entry.
   std::optional<Index> first_available_index;  // The lowest of this pass.
+  std::optional<Index> resume_index;           // From a node's resume point at the stream's position.
 };
 
 struct OutageDecision {

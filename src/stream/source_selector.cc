@@ -130,13 +130,15 @@ bool SourceSelector::has_finished_pass() {
   return pass_.is_finished();
 }
 
-std::optional<Index> SourceSelector::conclude_pass(Index next_index) {
+std::optional<EntryId> SourceSelector::conclude_pass(const EntryId& previous) {
   using enum OutageDecision::Action;
   CHECK(pass_.is_finished());
   const Nanoseconds now_ns = clock_.get_monotonic_ns();
   retry_time_ns_ = now_ns + timing_.get_retry_delay_ns(outage_.pass_count++);
+  const Index next_index = previous.index + 1;
+  const Index restored_index = compute_restored_first_index(next_index, cluster_id_);
   const OutageDecision decision = classify_outage(states_, outage_, policy_, sources_.size(),
-                                                  compute_restored_first_index(next_index, cluster_id_), now_ns);
+                                                  outage_.resume_index.value_or(restored_index), now_ns);
   Disconnects failures = list_failures(states_);
   for (auto& [id, state] : states_) {
     state.answers.failure.reset();
@@ -155,7 +157,12 @@ std::optional<Index> SourceSelector::conclude_pass(Index next_index) {
   }
   if (decision.action == kRetry) return std::nullopt;
   CHECK(decision.first_available_index.has_value());
-  if (decision.action == kContinueAfterRestore) return decision.first_available_index;
+  if (decision.action == kContinueAfterRestore) {
+    // The checksum chain continues from the restored index, and not from an earlier resume point.
+    if (decision.first_available_index == restored_index)
+      return EntryId{restored_index - 1, previous.term, previous.checksum};
+    return EntryId{.index = *decision.first_available_index - 1};
+  }
   store_gap(next_index);
   std::erase_if(failures, [&](const auto& pair) { return std::ranges::count(decision.awaited_ids, pair.first) == 0; });
   throw IndexNotRetained(next_index, select_resume_index(next_index, *decision.first_available_index, now_ns),
@@ -210,6 +217,9 @@ bool SourceSelector::record_failure(const StreamFailure& failure, std::unique_pt
     gap_commit_index_ = connection->get_last_header().commit_index;
     outage_.membership = connection->get_notice().value_or(LeaderNotice()).membership;
     if (cursor.has_conflict(connection->get_term_starts())) record_conflict();
+  }
+  if (policy_.needs_only_commands && !outage_.resume_index) {
+    outage_.resume_index = connection->get_term_starts().find_resume_index(cursor.get_previous_id());
   }
   SourceState& state = states_[source.id];
   state.answers.delay_ns = connection->get_first_input_delay_ns();

@@ -34,9 +34,9 @@ class SourceSelector {
   std::unique_ptr<StreamConnection> take_ready_connection();
   // Before it returns true, it adds the former members if they may have what the others lack.
   bool has_finished_pass();
-  // Starts the next pass after a delay. Returns the first index of a restored cluster if the stream must continue
-  // there. Throws LogConflict, IndexNotRetained and ClusterUnavailable.
-  std::optional<Index> conclude_pass(Index next_index);
+  // Starts the next pass after a delay. Returns the entry before a restored cluster's log if the stream, which is
+  // after `previous`, must continue there. Throws LogConflict, IndexNotRetained and ClusterUnavailable.
+  std::optional<EntryId> conclude_pass(const EntryId& previous);
   // Dials the next source of the pass. Returns null if it skips that source, or waits for it in the background.
   // Precondition: the pass is not finished.
   std::unique_ptr<StreamConnection> start_attempt(StreamConnectionOptions options);

@@ -40,6 +40,7 @@ struct StreamPolicy {
   // See EntryStreamOptions.
   Nanoseconds unavailable_timeout_ns = 0;
   Nanoseconds retention_timeout_ns = 0;
+  bool needs_only_commands = false;
 };
 
 }  // namespace flatlog

@@ -14,7 +14,8 @@ struct Subscriber::Implementation {
                options.unavailable_timeout_ns),
         reader(access.open_stream(
                    access.find_start_position(options.start, {options.first_index, options.previous_checksum}),
-                   options.last_index, options.on_disconnect),
+                   options.last_index, /*needs_only_commands=*/options.state_machine_type == nullptr,
+                   options.on_disconnect),
                config_path.empty() ? Config() : access.get_remote_log()->get_config(), options.state_machine_type,
                start) {}
 

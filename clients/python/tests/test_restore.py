@@ -74,11 +74,14 @@ def test_saved_positions_include_entries_without_commands(start_cluster, tmp_pat
         cluster.kill_nodes()
 
 
-@pytest.mark.xfail(strict=True, raises=NotRetainedError, reason="only the restored index identifies a restore")
-def test_position_after_the_last_command_continues(start_cluster, tmp_path):
+@pytest.mark.parametrize("checkpoint_command", ["checksum", pytest.param("snapshot", marks=pytest.mark.xfail(
+    strict=True, raises=NotRetainedError, reason="a snapshot does not record the index of its last command"))])
+def test_position_after_the_last_command_continues(start_cluster, tmp_path, checkpoint_command):
     old_cluster = start_cluster()
     command_index = deposit(old_cluster)
-    old_cluster.run("admin", "snapshot")
+    with Subscription(old_cluster.config_path, command_index, command_index) as subscription:
+        checksum = next(subscription).checksum
+    old_cluster.retry_admin_command(checkpoint_command)
     old_cluster.run("backup", "--directory", tmp_path / "backup")
     old_cluster.kill_nodes()
 
@@ -88,7 +91,12 @@ def test_position_after_the_last_command_continues(start_cluster, tmp_path):
         cluster.start_stopped_nodes()
         cluster.wait_until_recovered()
         index = deposit(cluster)
-        with Subscription(cluster.config_path, command_index + 1) as subscription:
-            assert next(subscription).log_index == index
+        for options in ({}, {"previous_checksum": checksum}):
+            with Subscription(cluster.config_path, command_index + 1, **options) as subscription:
+                assert next(subscription).log_index == index
+        for first_index, options in ((command_index, {}), (command_index + 1, {"previous_checksum": checksum ^ 1})):
+            with Subscription(cluster.config_path, first_index, **options) as subscription:
+                with pytest.raises(NotRetainedError):
+                    next(subscription)
     finally:
         cluster.kill_nodes()

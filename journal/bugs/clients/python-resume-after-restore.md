@@ -10,7 +10,7 @@ entries without commands.
 **Fix.** `Subscription` has `next_index` and `previous_checksum`, which cover every entry read. `AuditSubscription.next_index`
 does too: `tail` prints its position if `FLATLOG_REPORT_POSITION` is set.
 
-**What remains.** A consumer that saves a command's index, or stopped before the last entries, still gets the error. The new
+**What remained.** A consumer that saves a command's index, or stopped before the last entries, [still got the error](../streams/resume-fails-after-lossless-restore.md). The new
 cluster has only a snapshot, which does not say whether those entries had events. The backup does.
 
 **Cost.** None.

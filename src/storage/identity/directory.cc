@@ -132,6 +132,7 @@ void format_storage(const StorageOptions& options, Disk& log_disk, Disk& snapsho
     snapshots.create_files();
     if (!snapshot) return;
     writer = snapshots.create_writer(std::bind_front(&ProgressLog::add_bytes, &progress));
+    writer->write_term_starts(snapshot->term_starts);
     snapshot->write_content(*writer);
     writer->finish_content(snapshot->last_id);
   };

@@ -27,6 +27,20 @@ TEST(TermStartsTest, SnapshotWithoutStartsAgreesWithAnEarlierStartOfItsTerm) {
   EXPECT_TRUE(starts.has_conflict({150, 4, 5}, {}));
 }
 
+TEST(TermStartsTest, ResumePointMatchesOnlyItsEntryAndConflictsWithNothing) {
+  TermStarts starts;
+  starts.add_start(make_resume_point({10, 2, 22}, 5000));
+  starts.end_at_entry({4999, 2, 33});
+  starts.add_start(make_resume_point({11, 2, 44}, 5000));
+  EXPECT_EQ(starts.find_resume_index({10, 0, 22}), 5000);
+  EXPECT_EQ(starts.find_resume_index({.index = 10}), 5000);
+  for (const EntryId id : {EntryId{10, 0, 23}, {.index = 9}, {.index = 11}, {.index = 4999}}) {
+    EXPECT_EQ(starts.find_resume_index(id), std::nullopt);
+  }
+  EXPECT_FALSE(starts.has_conflict({10, 2, 22}, {}));
+  EXPECT_EQ(starts.find_start(0).id, EntryId());
+}
+
 TEST(TermStartsTest, SeriesOfElectionsDoesNotDisplaceALongTerm) {
   TermStarts starts;
   starts.add_start({{10, 2, 22}, 1});
