@@ -21,6 +21,14 @@ One run of 0.4.0's peak counted 59 page faults with 59 blocking switches, and a 
 - I expected TLB shootdowns from heap trimming and saves, and found none. A growing heap changes only pages that are not present. Those calls
   take `mmap_lock`, which a hot thread needs only in a fault. The descriptor table already has its final size at the start.
 
+Two more traces of the new build counted no fault or blocking switch either:
+
+- **TLS, a rebuild, a transfer, a session storm and the leader's kill, 12 s.** The only TLB shootdown was on the follower that loaded its
+  snapshot, when its loader threads exited. It reached each of that follower's two hot threads once.
+- **`disk` with about 300 scrapes, 6 s.** The five log writers slept 81 times inside a submission, where they may. In 76 of them
+  `iomap_dio_complete` ran on the submitter and waited for the flush, apparently because the write had finished before the submission returned.
+  `IOSQE_ASYNC` would avoid that at the price of a wake-up for every write, and was not tried.
+
 ## Page migration
 
 Compaction unmaps a page while it copies it, and moves locked pages too unless `vm.compact_unevictable_allowed` is 0. It skips huge pages, and
@@ -40,5 +48,21 @@ The committed arena is also exempt from `fork`, which would write-protect it in 
 small pages to collapse them. Neither was seen in a trace.
 
 **The gain is not measured.** Compaction did not run during this work: a probe with locked, pinned, huge and code pages saw none of
-them change its frame in 30 minutes. The test shows only that the pages are pinned. **Still movable** with the default sysctl are code pages, the marker
+them change its frame in 35 minutes. The test shows only that the pages are pinned. **Still movable** with the default sysctl are code pages, the marker
 page, and heap objects that background threads create later, such as the file of a new segment.
+
+## Cost
+
+The peak with TLS on `emulated`, in alternating runs of 3 or 4 s beside other tests. Times are p50 / p99 / maximum, in µs. The new build also has
+a few unrelated fixes, and the last pair lacks its old run.
+
+| Before | After |
+|---|---|
+| 143 / 479 / 12,323 | 112 / 198 / 14,109 |
+| 118 / 270 / 5,986 | 106 / 187 / 14,035 |
+| 126 / 2,146 / 5,337 | 114 / 2,884 / 12,197 |
+| 101 / 187 / 1,184 | 101 / 173 / 1,318 |
+| | 103 / 186 / 1,422 |
+
+The median is no worse. The maximum was higher in all four pairs. The 12,197 is a stall of a generator thread that neither faulted nor blocked; the
+two of 14 ms were not broken down. These runs are too noisy to judge the tail.
