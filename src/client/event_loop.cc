@@ -144,7 +144,11 @@ class PollingEventLoop final : public EventLoop {
     return true;
   }
 
-  void reconnect_session(SessionHandle handle) override { get_open_session(handle).abandon_connection(); }
+  void reconnect_session(SessionHandle handle) override {
+    ClientSession& session = get_open_session(handle);
+    session.abandon_connection();
+    if (!session.is_linked()) deferred_sessions_.push_back(session);
+  }
 
  private:
   [[nodiscard]] bool is_inherited() const { return process_token_ != get_process_token(); }

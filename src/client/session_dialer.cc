@@ -48,6 +48,12 @@ void SessionDialer::defer_connection(std::size_t slot_index, SessionLink& link, 
   next_deadline_ns_ = std::min(next_deadline_ns_, slot.release_time_ns);
 }
 
+void SessionDialer::prioritize_connection(std::size_t slot_index, SessionLink& link) {
+  if (link.is_deferred || !link.is_linked()) return;
+  link.unlink();
+  slots_[slot_index].waiting_links.push_front(link);
+}
+
 void SessionDialer::release_deferred_link(Slot& slot, Nanoseconds now_ns) {
   if (now_ns >= slot.release_time_ns) {
     SessionLink& link = *slot.deferred_links.pop_front();

@@ -33,6 +33,8 @@ class SessionDialer {
   // As request_connection, after the replica closed the link's connection. A replica at max_connections closes one
   // for each that it accepts, so such links are dialed one at a time, and slowly while the closes go on.
   void defer_connection(std::size_t slot_index, SessionLink& link, Nanoseconds now_ns);
+  // The next connection goes to `link`, unless that is deferred or not queued.
+  void prioritize_connection(std::size_t slot_index, SessionLink& link);
   // The replica did not accept or keep a connection.
   void delay_dials(std::size_t slot_index, Nanoseconds now_ns);
 
@@ -41,6 +43,8 @@ class SessionDialer {
   [[nodiscard]] Nanoseconds get_next_deadline() const { return next_deadline_ns_; }
 
   [[nodiscard]] bool is_standby_needed(std::size_t slot_index) const;
+  // Whether a dial to `replica_id` would wait for those of the process's other event loops.
+  [[nodiscard]] bool has_process_backlog(ReplicaId replica_id) const { return network_.has_dial_backlog(replica_id); }
 
  private:
   struct Slot {

@@ -4,8 +4,12 @@
 #include <bit>
 #include <utility>
 
+#include "client/client_session.h"
+
 namespace flatlog {
 namespace {
+
+constexpr Nanoseconds kLoanRetryIntervalNs = kMillisecond;
 
 // Sessions with large windows get buffers for large batches, and 20,000 small ones stay small.
 std::size_t get_batch_bytes(const EventLoopOptions& options, std::size_t window_size) {
@@ -61,8 +65,14 @@ std::optional<StandbyChannel> SessionTransport::activate_connection(const Leader
 bool SessionTransport::borrow_connection(const LeaderTracker::Leader& leader, SessionId session_id,
                                          ClientSession& session) {
   const Term term = context_.tracker.get_leader_term();
-  if (session_id == 0 || active_term_ == term || !context_.tracker.get_watch_connection(leader.slot_index).is_open() ||
-      !context_.loans.begin_loan(leader.slot_index, session_id, session)) {
+  const bool has_loans = context_.loans.has_loans(leader.slot_index);
+  const bool may_borrow =
+      session_id != 0 && context_.tracker.get_watch_connection(leader.slot_index).is_open() &&
+      (active_term_ != term || (!refusing_leader_ && (has_loans || context_.dialer.has_process_backlog(leader.id))));
+  if (!may_borrow || !context_.loans.begin_loan(leader.slot_index, session_id, session)) {
+    // The borrowers can send while they wait for their dials, and this session cannot.
+    if (has_loans) context_.dialer.prioritize_connection(leader.slot_index, links_[leader.slot_index]);
+    if (may_borrow) context_.session_timers.schedule_no_later_than(session, context_.now_ns + kLoanRetryIntervalNs);
     return false;
   }
   borrower_id_ = session_id;

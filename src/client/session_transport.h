@@ -34,7 +34,8 @@ class SessionTransport {
   // Makes the connection to `leader` the active one, and returns its channel; or nullopt if there is none yet.
   // Precondition: !is_awaiting_replies().
   std::optional<StandbyChannel> activate_connection(const LeaderTracker::Leader& leader);
-  // Call if that fails. Returns false unless the term has changed since the last active connection.
+  // Call if that fails. Returns false unless the session's dial is likely to wait for many others: the term has changed
+  // since its last active connection, or the dials of such a change or of other loops are still queued.
   bool borrow_connection(const LeaderTracker::Leader& leader, SessionId session_id, ClientSession& session);
   // Closes the active connection, if any, and asks for a replacement.
   void drop_connection();

@@ -11,6 +11,11 @@ std::vector<WatchLoans::Loan>::iterator WatchLoans::find_loan(const Key& key) {
   return loan != loans_.end() && loan->key == key ? loan : loans_.end();
 }
 
+bool WatchLoans::has_loans(std::size_t slot_index) const {
+  const auto loan = std::ranges::lower_bound(loans_, Key{slot_index, 0}, {}, &Loan::key);
+  return loan != loans_.end() && loan->key.first == slot_index;
+}
+
 bool WatchLoans::begin_loan(std::size_t slot_index, SessionId session_id, ClientSession& session) {
   const Key key{slot_index, session_id};
   if (loans_.size() == loans_.capacity() || find_loan(key) != loans_.end()) return false;

@@ -15,6 +15,7 @@ class WatchLoans final : public ReplicaWatch::Listener {
  public:
   void reserve_loans(std::size_t session_count) { loans_.reserve(2 * session_count); }
 
+  [[nodiscard]] bool has_loans(std::size_t slot_index) const;
   // Returns false if the replies to an earlier loan of `session_id` are still due on that connection.
   bool begin_loan(std::size_t slot_index, SessionId session_id, ClientSession& session);
   // The next `unanswered_count` replies for `session_id` are discarded.

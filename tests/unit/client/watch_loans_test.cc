@@ -3,7 +3,6 @@
 namespace flatlog {
 namespace {
 
-using testing::Each;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
@@ -66,12 +65,53 @@ TEST_F(WatchLoansTest, ReplyToAnAbandonedLoanIsDiscarded) {
   loop_->reconnect_session(session_);
   // The other session's loan continues.
   ASSERT_TRUE(loop_->submit_command(sessions_[0], view_text("b"), {}).is_accepted());
-  std::vector<Status> statuses = get_statuses(collect_completions(310 * kMicrosecond));
-  EXPECT_THAT(log_.commands, ElementsAre("b"));
-  get_replica(2).set_closes_new_connections(false);
-  std::ranges::copy(get_statuses(collect_completions(200 * kMillisecond)), std::back_inserter(statuses));
-  EXPECT_THAT(statuses, Each(Status::kOk));
+  EXPECT_THAT(get_statuses(collect_completions(10 * kMillisecond)), ElementsAre(Status::kOk, Status::kOk));
   EXPECT_THAT(log_.commands, ElementsAre("b", "a"));
+  ASSERT_THAT(get_commands(2), SizeIs(3));
+  for (const ReceivedRequest& request : get_commands(2))
+    EXPECT_EQ(request.connection_number, get_replica(2).get_requests(RequestType::kWatchLeader)[0].connection_number);
+}
+
+// Each dial takes at least a round trip, so the last of the sessions waits for 25 of them.
+class DialBacklogTest : public WatchLoansTest {
+ protected:
+  static constexpr Nanoseconds kRoundTripNs = 10 * kMillisecond;
+
+  // Returns when the first sessions have their own connections.
+  void SetUp() override {
+    fail_over(400);
+    get_replica(2).set_closes_new_connections(false);
+    network_.get_conditions().min_delay_ns = network_.get_conditions().max_delay_ns = kRoundTripNs / 2;
+    collect_completions(5 * kRoundTripNs);
+  }
+
+  Nanoseconds measure_command_latency() {
+    const Nanoseconds start_ns = clock_.get_monotonic_ns();
+    submit_command("b");
+    collect_completions(kSecond, 1);
+    EXPECT_EQ(log_.commands.back(), "b");
+    return clock_.get_monotonic_ns() - start_ns;
+  }
+};
+
+TEST_F(DialBacklogTest, SessionThatLosesItsNewConnectionBorrowsAgain) {
+  session_ = sessions_.front();
+  loop_->reconnect_session(session_);
+  EXPECT_LT(measure_command_latency(), kRoundTripNs * 3 / 2);
+  EXPECT_EQ(get_commands(2).back().connection_number,
+            get_replica(2).get_requests(RequestType::kWatchLeader)[0].connection_number);
+}
+
+TEST_F(DialBacklogTest, SessionWhoseLoanOwesAReplyDoesNotWaitForTheOtherDials) {
+  submit_command("a");
+  loop_->reconnect_session(session_);
+  EXPECT_THAT(get_statuses(collect_completions(3 * kRoundTripNs)), ElementsAre(Status::kOk));
+  EXPECT_THAT(log_.commands, ElementsAre("a"));
+}
+
+TEST_F(DialBacklogTest, NewSessionIsDialedBeforeTheBorrowers) {
+  session_ = loop_->open_session();
+  EXPECT_LT(measure_command_latency(), 6 * kRoundTripNs);
 }
 
 }  // namespace
