@@ -17,9 +17,10 @@ constexpr Nanoseconds kMaxPollDelayNs = 100 * kMicrosecond;
 constexpr std::size_t kBatchSizePerSession = 32;
 constexpr std::size_t kMinBatchSize = 256;
 constexpr std::size_t kMaxBatchSize = 4096;
-// Sessions stand for independent gateways, so no reply waits for the whole batch of the others. The datagrams of fewer
-// requests wait for those of the next sessions, so that they share a system call.
-constexpr std::size_t kMinRequestsPerPoll = 16;
+// Sessions stand for independent gateways, so no reply waits for the whole batch of the others.
+constexpr std::size_t kMaxWritesPerPoll = 16;
+// The datagrams of fewer requests wait for those of the next sessions, so that they share a system call.
+constexpr std::size_t kMinFlushCount = 16;
 constexpr std::size_t kSpareRequestCount = 512;
 constexpr double kRingSeconds = 2;
 constexpr double kPoolSeconds = 0.6;
@@ -135,12 +136,18 @@ std::size_t GatewayGroup::send_due_requests(Nanoseconds now_ns) {
   submit_request(prepared_request_, *std::exchange(prepared_, nullptr),
                  has_backlog ? SendMode::kDeferred : SendMode::kImmediate);
   std::size_t sent_count = 1;
+  std::size_t unflushed_count = 1;
+  std::size_t write_count = 1;
   while (const std::optional<BatchedRequest> request = batch_.take_request()) {
     submit_request(*request, make_request(*request, now_ns), SendMode::kDeferred);
     ++sent_count;
-    if (request->is_last_of_session && sent_count >= kMinRequestsPerPoll) {
-      receive_replies(std::exchange(sent_count, 0), 0);
+    ++unflushed_count;
+    if (!request->is_last_of_session) continue;
+    if (unflushed_count >= kMinFlushCount) {
+      loop_->flush_requests();
+      unflushed_count = 0;
     }
+    if (++write_count % kMaxWritesPerPoll == 0) receive_replies(std::exchange(sent_count, 0), 0);
   }
   prepare_request(now_ns);
   return sent_count;
