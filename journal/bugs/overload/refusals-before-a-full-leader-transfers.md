@@ -6,7 +6,7 @@
 from the moment that it is full, and only the next timer starts the transfer. With 30 million holds and logs of 640 or 768 MiB, three runs had 1, 2 and 2 such transfers, and 771, 2,564 and 3,267 refusals, all `log_full`.
 That the original run had this cause is an inference from the same signature.
 
-**Not fixed.** Three earlier transfers were tried:
+**Failed attempts.** Three earlier transfers were tried:
 
 | Option | Outcome |
 |---|---|
@@ -14,4 +14,11 @@ That the original run had this cause is an inference from the same signature.
 | The same, but not to a follower that is almost full too | 0, 31,000 and 119,000 with 640 MiB. |
 | When 1/1,024 remains, without waiting for the timer | If all logs fill together, the followers still report space, so the leader transfers needlessly. Two of `DiskErrorScenario`'s tests show that. |
 
-A log that the saves cannot keep up with is too small, and the refusals of 5 ms are immediate and typed.
+**Fix.** The transfer stays where it was, and the refusals move: for three timers after its log becomes full, a leader admits commands into an eighth of its reserve. By then it transfers and answers `not_leader`, which clients retry.
+Unlike the attempts above, that takes no space from the log and changes no choice of a leader. If all logs are full, commands are refused as before. The runs with 30 million holds were not repeated.
+
+**Cost.** A leader with a full log keeps 7/64 of it for elections instead of 8/64.
+
+**Test.** `ProgressScenario.LeaderWithALateSnapshotTransfersWithoutARefusal`.
+
+**Related, not changed.** A save begins again if its queue of before-images overflows. Refusing commands instead was rejected on paper: a starved background thread would then stop authorizations, and a follower cannot refuse what is committed.

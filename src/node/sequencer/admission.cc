@@ -36,9 +36,9 @@ bool Admission::has_applied_term_start() const {
 bool Admission::is_serving() const { return has_applied_term_start() && state_.get_settings().state_machine_id != 0; }
 
 // A log with a deleted file has no durable space.
-bool Admission::is_log_full(std::size_t unwritten_bytes) const {
+bool Admission::lacks_log_space(std::size_t unwritten_bytes, std::size_t borrowed_bytes) const {
   const std::size_t reserve_bytes = get_log_reserve_bytes(storage_statistics_.capacity_bytes.load());
-  return has_deleted_file_ || storage_statistics_.free_bytes.load() < reserve_bytes + unwritten_bytes;
+  return has_deleted_file_ || storage_statistics_.free_bytes.load() + borrowed_bytes < reserve_bytes + unwritten_bytes;
 }
 
 // No snapshot can free uncommitted entries, and a follower may write each one as a padded batch. If
@@ -64,8 +64,9 @@ Reason Admission::check_space(std::size_t payload_size_bytes, std::size_t preced
                               std::size_t preceding_bytes) const {
   if (!raft_.has_room_for(payload_size_bytes, preceding_bytes)) return Reason::kRingFull;
   if (is_unconfirmed_tail_too_long(preceding_bytes)) return Reason::kRingFull;
-  const bool is_full = is_log_full(replica_.ring.get_bytes_after(durable_index_) + preceding_bytes) ||
-                       is_uncommitted_tail_too_long(preceding_count) || !raft_.has_quorum_log_space();
+  const bool is_full =
+      lacks_log_space(replica_.ring.get_bytes_after(durable_index_) + preceding_bytes, borrowed_log_bytes_) ||
+      is_uncommitted_tail_too_long(preceding_count) || !raft_.has_quorum_log_space();
   return is_full ? Reason::kLogFull : Reason::kNone;
 }
 

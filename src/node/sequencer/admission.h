@@ -29,7 +29,7 @@ class Admission {
   // While it is true, the state may be offloaded during the next admit_requests.
   [[nodiscard]] bool was_serving_in_last_cycle() const { return overload_term_ != 0; }
   // Returns whether the log has so little free space that commands are refused.
-  [[nodiscard]] bool is_log_full(std::size_t unwritten_bytes) const;
+  [[nodiscard]] bool is_log_full(std::size_t unwritten_bytes) const { return lacks_log_space(unwritten_bytes, 0); }
 
   // `confirmed_index` is ResultAuditor::get_confirmed_index.
   std::size_t admit_requests(Nanoseconds now_ns, Index durable_index, Index confirmed_index);
@@ -108,6 +108,9 @@ class Admission {
   [[nodiscard]] bool has_heard_member_below(std::uint8_t feature_level) const;
   Index append_registration(SessionRegistration registration);
   [[nodiscard]] bool has_applied_term_start() const;
+  // `borrowed_bytes` of the reserve count as free.
+  [[nodiscard]] bool lacks_log_space(std::size_t unwritten_bytes, std::size_t borrowed_bytes) const;
+  void update_borrowed_log_bytes();
   [[nodiscard]] bool is_uncommitted_tail_too_long(std::size_t added_entry_count) const;
   [[nodiscard]] bool is_unconfirmed_tail_too_long(std::size_t added_bytes) const;
   [[nodiscard]] Reason check_space(std::size_t payload_size_bytes, std::size_t preceding_count = 0,
@@ -145,9 +148,11 @@ class Admission {
     std::size_t session_count = 0;
     std::size_t window_slot_count = 0;
   } registrations_;
-  EntryId settings_id_;         // Of the last settings entry appended, without its checksum.
-  EntryId operator_record_id_;  // The same for the last drain or revocation record.
-  EntryId lag_record_id_;       // And for the last lag record.
+  EntryId settings_id_;                 // Of the last settings entry appended, without its checksum.
+  EntryId operator_record_id_;          // The same for the last drain or revocation record.
+  EntryId lag_record_id_;               // And for the last lag record.
+  int full_log_timer_count_ = 0;        // Consecutive calls of run_timers with a full log.
+  std::size_t borrowed_log_bytes_ = 0;  // Of the reserve, for commands.
   Index timer_last_index_ = 0;
   TimerPacer timer_pacer_;
   std::size_t expiry_cursor_ = 0;

@@ -1,6 +1,7 @@
 // The entries that a leader appends without a request.
 #include "node/control/observer_monitor.h"
 #include "node/sequencer/admission.h"
+#include "node/snapshot/snapshot_schedule.h"
 #include "protocol/lag_record.h"
 
 namespace flatlog {
@@ -11,6 +12,7 @@ void Admission::run_timers() {
   if (!is_serving()) evictor_.record_not_serving(raft_.get_running_time_ns());
   overload_.set_round_trip(raft_.get_quorum_round_trip_ns());
   if (raft_.is_leader() && overload_.is_overloaded()) raft_.record_overload();
+  update_borrowed_log_bytes();
   if (is_log_full(0)) return;
   update_settings();
   if (!is_serving()) return;
@@ -20,6 +22,16 @@ void Admission::run_timers() {
   schedule_expiry_visits();
   expire_sessions();
   advance_log_time();
+}
+
+// A leader whose log is full transfers leadership at its next timer, and clients then retry at the successor. Until
+// then, commands may use a part of the reserve instead of being refused.
+void Admission::update_borrowed_log_bytes() {
+  constexpr int kTransferTimerCount = 3;
+  constexpr std::size_t kBorrowedReserveDivisor = 8;
+  full_log_timer_count_ = is_log_full(0) ? std::min(full_log_timer_count_ + 1, kTransferTimerCount) : 0;
+  const std::size_t reserve_bytes = get_log_reserve_bytes(storage_statistics_.capacity_bytes);
+  borrowed_log_bytes_ = full_log_timer_count_ < kTransferTimerCount ? reserve_bytes / kBorrowedReserveDivisor : 0;
 }
 
 bool Admission::check_session_skip() {

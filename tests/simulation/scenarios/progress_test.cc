@@ -404,6 +404,17 @@ TEST_F(ProgressScenario, LeaderThatNeedsAFollowerWithAFullLogIsReplaced) {
   commit_commands(1);
 }
 
+TEST_F(ProgressScenario, LeaderWithALateSnapshotTransfersWithoutARefusal) {
+  start_with_default_timeouts(3);
+  get_node(1).pause_task("snapshotter", kHangDurationNs);
+  std::vector<CommandId> ids;
+  for (; get_history().get_leader_count() == 1 && ids.size() < 10'000; advance_time(kMillisecond)) {
+    ids.push_back(get_client().submit_command(1000));
+  }
+  EXPECT_NE(wait_for_leader(), 1);
+  for (const CommandId id : ids) ASSERT_EQ(wait_for_outcome(id), Status::kOk) << "command_id=" << id;
+}
+
 TEST_F(ProgressScenario, DeletedFileAndAnExitCauseBusyAtOnce) {
   start_with_default_timeouts(3);
   const ReplyHeader reply = get_immediate_reply([&] {
