@@ -121,6 +121,8 @@ class ArchiveFile {
   void seek_to_position(std::uint64_t position);
   // Makes the content durable, and then records its size in the header.
   void sync_content();
+  // Of a snapshot, before publish_file.
+  void set_content_checksum(std::uint64_t checksum) { header_.content_checksum = checksum; }
   // Syncs the file, and gives it its final name.
   void publish_file();
   // Durably writes kArchiveTrailer after the synced content.

@@ -21,6 +21,7 @@ class GrowingState {
   void apply_entry(const Entry& entry);
 
   [[nodiscard]] const ReplicatedState& get_state() const { return instance_->state; }
+  [[nodiscard]] ReplicatedState& get_mutable_state() { return instance_->state; }
 
  private:
   struct Instance {

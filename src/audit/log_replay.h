@@ -57,6 +57,8 @@ class LogReplay {
   }
   [[nodiscard]] Index get_applied_index() const { return get_state().get_applied_id().index; }
   [[nodiscard]] const ReplicatedState& get_state() const { return state_.get_state(); }
+  // Only for opening a view of its tables.
+  [[nodiscard]] ReplicatedState& get_mutable_state() { return state_.get_mutable_state(); }
   // See EntryStream::get_up_to_date_time_ns. Returns 0 without a cluster.
   [[nodiscard]] Nanoseconds get_up_to_date_time_ns() const {
     return stream_ ? stream_->get_status().up_to_date_time_ns : 0;

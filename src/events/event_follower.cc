@@ -24,6 +24,7 @@ class DiscardingOutput final : public EventOutput {
 
 EventFollower::EventFollower(AuditSource source, Index first_index, EventPublisher& publisher, EventStore& store)
     : source_(std::move(source)),
+      config_(load_config(source_.config_path)),
       publisher_(publisher),
       store_(store),
       may_skip_entries_(first_index == 0 && !store.get_status().has_started),
@@ -31,11 +32,12 @@ EventFollower::EventFollower(AuditSource source, Index first_index, EventPublish
                                                   : std::max<Index>(first_index, 1) - 1),
       needs_confirmation_(publisher.get_type().name != get_ledger_type().name &&
                           publisher.get_type().name != get_sequencer_type().name),
-      probe_(load_config(source_.config_path), source_.certificate_name) {
+      probe_(config_, source_.certificate_name) {
   start_replay();
 }
 
 EventFollower::~EventFollower() {
+  saver_.reset();
   // An exception may have interrupted an entry.
   const ReplicatedState* state = builder_ && std::uncaught_exceptions() == 0 ? find_state() : nullptr;
   if (state == nullptr || state->get_applied_id().index != store_.get_status().durable_index) return;
@@ -52,6 +54,7 @@ void EventFollower::follow_log(Nanoseconds timeout_ns) {
   store_.check_writer();
   const auto prepare_entry = [this](const Entry& entry) {
     if (!builder_) join_store();
+    if (saver_) saver_->prepare_entry(entry);
     if (entry.header.type == EntryType::kCommand) {
       publisher_.prepare_command(replay_->get_state().get_state_machine(), entry.payload);
     }
@@ -73,6 +76,7 @@ void EventFollower::follow_log(Nanoseconds timeout_ns) {
   if (!builder_ && up_to_date_time_ns != 0) join_store();
   if (!builder_) return;
   append_blocks();
+  if (saver_) saver_->finish_batch(replay_->get_mutable_state());
   if (held_blocks_.empty()) {
     store_.set_up_to_date_time_ns(up_to_date_time_ns);
   } else {
@@ -88,6 +92,10 @@ void EventFollower::join_store() {
   const BlockHeader header = store_.get_last_header();
   if (header.last != position) throw LogConflict(header.last.index);
   builder_.emplace(header);
+  if (source_.archive_directories.empty()) {
+    const std::optional<ArchiveFileName> saved = find_saved_state(store_.get_directory(), position.index);
+    saver_.emplace(config_, store_, /*has_current_snapshot=*/saved && saved->base_index == position.index);
+  }
   log_message(LogLevel::kInfo, "publishing the events from index {}", position.index + 1);
 }
 

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "audit/log_replay.h"
+#include "events/background_saver.h"
 #include "events/delivery_probe.h"
 #include "events/event_store.h"
 
@@ -43,6 +44,7 @@ class EventFollower {
   void append_blocks();
 
   AuditSource source_;
+  Config config_;
   EventPublisher& publisher_;
   EventStore& store_;
   bool may_skip_entries_;
@@ -55,6 +57,7 @@ class EventFollower {
   Index last_command_index_ = 0;
   Index confirmed_index_ = 0;
   DeliveryProbe probe_;
+  std::optional<BackgroundSaver> saver_;  // Set by join_store, unless there is an archive.
 };
 
 }  // namespace flatlog::events

@@ -10,34 +10,48 @@ class FileOutput final : public SnapshotOutput {
  public:
   explicit FileOutput(ArchiveFile& file) : file_(file) {}
 
-  void write_bytes(Bytes bytes) override { file_.append_bytes(bytes); }
+  void write_bytes(Bytes bytes) override {
+    checksum_.write_bytes(bytes);
+    file_.append_bytes(bytes);
+  }
+
+  [[nodiscard]] std::uint64_t get_checksum() const { return checksum_.get_checksum(); }
 
  private:
+  ChecksumOutput checksum_;
   ArchiveFile& file_;
 };
 
 }  // namespace
 
-void save_state(const std::filesystem::path& directory, ClusterId cluster_id, const ReplicatedState& state) try {
-  const EntryId last_id = state.get_applied_id();
+void replace_saved_state(const std::filesystem::path& directory, ClusterId cluster_id, std::string_view state_machine,
+                         const EntryId& last_id, const std::function<void(SnapshotOutput&)>& write_content) try {
   const std::vector<ArchiveFileName> previous_names = list_archive_files(directory, ArchiveFileType::kSnapshot);
-  ChecksumOutput checksum;
-  state.save_snapshot(checksum);
-  log_message(LogLevel::kInfo, "saving the state at index {}, which has {} bytes", last_id.index,
-              checksum.get_size_bytes());
   ArchiveFile file(directory, {.type = ArchiveFileType::kSnapshot,
-                               .origin = make_archive_origin(cluster_id, state.get_type().name),
-                               .base_id = last_id,
-                               .content_checksum = checksum.get_checksum()});
+                               .origin = make_archive_origin(cluster_id, state_machine),
+                               .base_id = last_id});
   FileOutput output(file);
-  state.save_snapshot(output);
+  write_content(output);
+  file.set_content_checksum(output.get_checksum());
   file.publish_file();
   for (const ArchiveFileName& name : previous_names) {
     if (name.base_index != last_id.index) std::filesystem::remove(name.path);
   }
-} catch (const std::exception& error) {
+} catch (const std::exception&) {
   remove_unpublished_file(directory);
-  log_message(LogLevel::kWarning, "cannot save the state, so the next start needs an older snapshot: {}", error.what());
+  throw;
+}
+
+void log_failed_save(std::string_view cause) {
+  log_message(LogLevel::kWarning, "cannot save the state, so the next start needs an older snapshot: {}", cause);
+}
+
+void save_state(const std::filesystem::path& directory, ClusterId cluster_id, const ReplicatedState& state) try {
+  log_message(LogLevel::kInfo, "saving the state at index {}", state.get_applied_id().index);
+  replace_saved_state(directory, cluster_id, state.get_type().name, state.get_applied_id(),
+                      [&](SnapshotOutput& output) { state.save_snapshot(output); });
+} catch (const std::exception& error) {
+  log_failed_save(error.what());
 }
 
 std::optional<ArchiveFileName> find_saved_state(const std::filesystem::path& directory, Index max_index) {

@@ -1,6 +1,7 @@
-// The snapshot that an instance saves in its directory when it stops. It has the format of a backup's snapshot.
+// The snapshot that an instance saves in its directory. It has the format of a backup's snapshot.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "archive/archive_file.h"
@@ -8,7 +9,11 @@
 
 namespace flatlog::events {
 
-// Durably replaces the snapshot in `directory` by `state`. A failure is logged, and leaves the previous one.
+// Durably replaces the snapshot in `directory`. An exception leaves the previous one.
+void replace_saved_state(const std::filesystem::path& directory, ClusterId cluster_id, std::string_view state_machine,
+                         const EntryId& last_id, const std::function<void(SnapshotOutput&)>& write_content);
+void log_failed_save(std::string_view cause);
+// Calls replace_saved_state with `state`, and logs a failure.
 void save_state(const std::filesystem::path& directory, ClusterId cluster_id, const ReplicatedState& state);
 
 // Returns the newest snapshot at or below `max_index`. Deletes the file of an interrupted save.

@@ -66,6 +66,29 @@ def test_stopped_instance_continues_without_a_snapshot_of_the_cluster(start_clus
     assert records == read_records(reference.wait_for_index(last_index)) and len(records) == 4 * BATCH_SIZE + 3
 
 
+def test_killed_instance_continues_without_a_snapshot_of_the_cluster(start_cluster, create_instance):
+    cluster = start_cluster()
+    wrap_log(cluster)
+    first_index = commit_batch(cluster)
+    instance, reference = (create_instance(cluster).start(f"--from={first_index}").wait_for_index(first_index)
+                           for _ in range(2))
+
+    def commit_until_saved(min_index):
+        last_index = commit_batch(cluster)
+        for running_instance in (instance, reference):
+            running_instance.wait_for_index(last_index, "events_durable_index")
+        return any(int(path.stem) >= min_index for path in instance.directory.glob("*.snapshot")) and last_index
+
+    kill_index = wait_until(lambda: commit_until_saved(first_index + BATCH_SIZE))  # Not the save of the start.
+    instance.kill()
+    commit_batch(cluster)
+    create_snapshots(cluster)
+    assert read_entry(cluster, kill_index, "--results").returncode == 3
+    last_index = commit_batch(cluster)
+    records = read_records(instance.start().wait_for_index(last_index))
+    assert records == read_records(reference.wait_for_index(last_index))
+
+
 def test_killed_instance_continues_although_max_replay_entries_is_exceeded(start_cluster, create_instance):
     cluster = start_cluster(max_replay_entries=10, segment_count=16)
     wrap_log(cluster)

@@ -15,7 +15,6 @@ it. Periodic saves would pause the events, or need the replicas' before-images a
 **Cost.** The time of one snapshot at each stop, and its disk space: twice that during the save. A failed save is a warning. With a million
 holds (9 MB), three stops took 0.21 to 0.27 s, against 0.17 to 0.22 s in 0.4.0. With a thousand, both took 0.21 s.
 
-**What remains.** After a kill, the instance needs a node's snapshot, which reaches [a quarter of the log](replay-limit-shortens-reach.md).
-So does one of an embedded state machine that stops while events await the confirmation of their results.
+**What remained.** [An outage after a kill](outage-after-kill-is-permanent.md).
 
 **Test.** `test_stopped_instance_continues_without_a_snapshot_of_the_cluster`.

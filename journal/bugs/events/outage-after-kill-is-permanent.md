@@ -1,0 +1,27 @@
+# A killed event server could not restart after a quarter of the log
+
+**Found by.** The [fix for stopped instances](outage-is-permanent.md), which left this case.
+
+**Symptom.** Without `--archive`, the instance exited with 3 at every start, although the nodes retained its next entry.
+
+**Cause.** It saved its state only at a stop, and both snapshots of every node were above its last index.
+
+**Fix.** It also saves at its start, and after each eighth of the log or as much log as the snapshot has. A thread reads the tables through before-images, as on
+a replica, so the events do not pause. A state machine without tables is copied to memory first. The file replaces the previous one only once the events up to its
+index are durable. A save ends early if the volume has less free space than the bytes so far plus 64 MiB. The log's size comes from the instance's `cluster.toml`, and each batch counts
+as whole blocks of 4 KiB, since padding fills most of a log at low rates.
+
+**Rejected, on paper.** A synchronous save pauses the events for seconds at a large state. A forked child can double the memory. A copy of a node's snapshot loads a replica, and is up to half a log old.
+
+**Cost.** Two instances followed one cluster at 60,000 commands/s for 9 s, with 200,000 accounts, a log of 192 MiB on tmpfs, and 10 saves of up to 6 MB. The machine was loaded.
+
+| Run | CPU time without, with saves | Peak memory | Highest source age |
+|---|---|---|---|
+| 1 | 2.08 s, 2.22 s | 119 MiB, 124 MiB | 0.28 s in both |
+| 2 | 1.98 s, 2.13 s | 116 MiB, 129 MiB | 0.29 s in both |
+
+A third instance was killed during that load. It restarted from its own snapshot, and ended with the same snapshot checksum as the other two. The peak's rate and state were not measured.
+
+**Remains.** The restart needs the entries after the last save, so it survives about seven eighths of the nodes' retention, and less with a large state. Only a local copy of the log, which is `--archive`, reaches further.
+
+**Test.** `test_killed_instance_continues_without_a_snapshot_of_the_cluster`.
