@@ -42,6 +42,12 @@ struct CommandContext {
   Nanoseconds timestamp_ns = 0;  // Log time since the Unix epoch. It never decreases.
   SessionId session_id = 0;
   Sequence sequence = 0;
+  // The bits of the CommandRoles that the sender's certificate lacks. It is 0 without TLS, and from a leader of 0.4.
+  std::uint64_t withheld_roles = 0;
+
+  [[nodiscard]] bool lacks_role(CommandRole role) const {
+    return (withheld_roles & static_cast<std::uint8_t>(role)) != 0;
+  }
 };
 
 using ResultBuffer = std::span<std::byte, kMaxResultBytes>;

@@ -27,8 +27,7 @@ void CommandPrinter::print_entry(const Entry& entry) {
   constexpr std::array kTypeNames = {"command",          "no_op",         "membership", "settings",
                                      "register_session", "close_session", "checkpoint"};
   const EntryHeader& header = entry.header;
-  append_command_start(buffer_, {header.index, header.timestamp_ns, header.session_id, header.sequence},
-                       header.checksum);
+  append_command_start(buffer_, header.get_command_context(), header.checksum);
   append_json_field(buffer_, "term", header.term);
   fmt::format_to(fmt::appender(buffer_), R"(,"type":"{}")", kTypeNames.at(static_cast<std::size_t>(header.type) - 1));
   append_payload(buffer_, entry.payload, is_ledger_ && header.type == EntryType::kCommand);

@@ -104,8 +104,7 @@ void EventFollower::publish_entry(const Entry& entry) {
   const EntryHeader& header = entry.header;
   AppliedEntry applied{.context = {header.index, header.timestamp_ns}, .checksum = header.checksum};
   if (header.type == EntryType::kCommand) {
-    applied.context.session_id = header.session_id;
-    applied.context.sequence = header.sequence;
+    applied.context = header.get_command_context();
     applied.is_command = true;
     applied.submitter = state.get_sessions().find_session(header.session_id)->replicated.identity;
     applied.command = entry.payload;

@@ -18,6 +18,36 @@ Row<3> encode_balance(const ExternalBalance& balance) {
           static_cast<std::uint64_t>(balance.posted >> 64)};
 }
 
+// `posted` is stored plus kMaxBalance, which keeps small values of both signs adjacent. Version 4 adds the last column.
+template <std::size_t kColumnCount>
+Row<kColumnCount> encode_account(const Account& account) {
+  const auto& [id, posted, held, credit_limit, version, currency, status, restricted_debit_index] = account;
+  const Amount biased_posted = static_cast<Amount>(posted) + kMaxBalance;
+  Row<kColumnCount> row{id, biased_posted, held, credit_limit, version, currency, static_cast<unsigned>(status)};
+  if constexpr (kColumnCount == 8) row.back() = restricted_debit_index;
+  return row;
+}
+
+template <std::size_t kColumnCount>
+Account decode_account(const Row<kColumnCount>& row) {
+  const auto [id, biased_posted, held, credit_limit, version, currency, status] =
+      Row<7>{row[0], row[1], row[2], row[3], row[4], row[5], row[6]};
+  check_maximum("credit_limit", credit_limit, kMaxBalance);
+  check_maximum("posted + 2^63 - 1", biased_posted, 2 * kMaxBalance - credit_limit);
+  check_maximum("held", held, std::min(biased_posted, kMaxBalance));
+  check_maximum("account version", version, std::numeric_limits<std::uint32_t>::max());
+  check_maximum("currency", currency, kMaxCurrency);
+  check_maximum("status", status, static_cast<unsigned>(AccountStatus::kClosed));
+  return {id,
+          static_cast<Balance>(biased_posted - kMaxBalance),
+          held,
+          credit_limit,
+          static_cast<std::uint32_t>(version),
+          static_cast<Currency>(currency),
+          static_cast<AccountStatus>(status),
+          kColumnCount == 8 ? row.back() : 0};
+}
+
 }  // namespace
 
 std::vector<ExternalBalance> AccountTable::list_balances(const ExternalBalances& balances) {
@@ -28,7 +58,6 @@ std::vector<ExternalBalance> AccountTable::list_balances(const ExternalBalances&
   return list;
 }
 
-// `posted` is stored plus kMaxBalance, which keeps small values of both signs adjacent.
 void AccountTable::save_snapshot(SnapshotView& view, SnapshotOutput& output, StateMachineVersion version,
                                  HeldSum& held_sum) const {
   const std::size_t account_count = view.read_value(account_count_);
@@ -50,11 +79,11 @@ void AccountTable::save_snapshot(SnapshotView& view, SnapshotOutput& output, Sta
       return Row<2>{account.id, account.get_funds()};
     });
   } else {
-    write_rows<7>(output, account_count, [&](std::size_t slot) {
-      const auto& [id, posted, held, credit_limit, account_version, currency, status] = read_account(slot);
-      const Amount biased_posted = static_cast<Amount>(posted) + kMaxBalance;
-      return Row<7>{id, biased_posted, held, credit_limit, account_version, currency, static_cast<unsigned>(status)};
-    });
+    if (version == 3) {
+      write_rows<7>(output, account_count, [&](std::size_t slot) { return encode_account<7>(read_account(slot)); });
+    } else {
+      write_rows<8>(output, account_count, [&](std::size_t slot) { return encode_account<8>(read_account(slot)); });
+    }
     write_integer(output, balances.size());
     write_rows<3>(output, balances.size(), [&](std::size_t index) { return encode_balance(balances[index]); });
   }
@@ -72,8 +101,10 @@ void AccountTable::load_snapshot(SnapshotInput& input, StateMachineVersion versi
       check_maximum("available", available, kMaxBalance);
       accounts_.edit_row(slot) = {.id = id, .posted = static_cast<Balance>(available)};
     });
+  } else if (version == 3) {
+    load_columns<7>(input, held_sum);
   } else {
-    load_version_3(input, held_sum);
+    load_columns<8>(input, held_sum);
   }
   index_loaded_accounts(input);
 }
@@ -98,25 +129,13 @@ void AccountTable::post_restored_holds(SnapshotInput& input) {
   });
 }
 
-void AccountTable::load_version_3(SnapshotInput& input, HeldSum& held_sum) {
-  const auto load_account = [&](std::size_t slot, const Row<7>& row) {
-    const auto& [id, biased_posted, held, credit_limit, version, currency, status] = row;
-    check_maximum("credit_limit", credit_limit, kMaxBalance);
-    check_maximum("posted + 2^63 - 1", biased_posted, 2 * kMaxBalance - credit_limit);
-    check_maximum("held", held, std::min(biased_posted, kMaxBalance));
-    check_maximum("account version", version, std::numeric_limits<std::uint32_t>::max());
-    check_maximum("currency", currency, kMaxCurrency);
-    check_maximum("status", status, static_cast<unsigned>(AccountStatus::kClosed));
-    accounts_.edit_row(slot) = {id,
-                                static_cast<Balance>(biased_posted - kMaxBalance),
-                                held,
-                                credit_limit,
-                                static_cast<std::uint32_t>(version),
-                                static_cast<Currency>(currency),
-                                static_cast<AccountStatus>(status)};
+template <std::size_t kColumnCount>
+void AccountTable::load_columns(SnapshotInput& input, HeldSum& held_sum) {
+  const auto load_account = [&](std::size_t slot, const Row<kColumnCount>& row) {
+    accounts_.edit_row(slot) = decode_account(row);
   };
   std::mutex mutex;
-  load_rows<7>(input, account_count_, load_account, [&](std::size_t begin, std::size_t end) {
+  load_rows<kColumnCount>(input, account_count_, load_account, [&](std::size_t begin, std::size_t end) {
     HeldSum::Part held_part(held_sum);
     ExternalBalances sums{};
     for (std::size_t slot = begin; slot < end; ++slot) {

@@ -24,6 +24,7 @@ struct Account {
   std::uint32_t version;
   Currency currency;
   AccountStatus status;
+  Index restricted_debit_index;  // Of the last restricted command that took funds, or 0. See get_restricted_index.
 
   // The available amount, or 0 if that is negative.
   [[nodiscard]] Amount get_funds() const {
@@ -33,7 +34,7 @@ struct Account {
   [[nodiscard]] Amount get_max_credit() const { return kMaxBalance - credit_limit - static_cast<Amount>(posted); }
   [[nodiscard]] Amount get_max_debit() const { return kMaxBalance + static_cast<Amount>(posted) - held; }
 };
-static_assert(sizeof(Account) == 40);
+static_assert(sizeof(Account) == 48);
 
 inline AccountRecord make_account_record(const Account& account) {
   return {account.id,           account.get_funds(), account.held,     account.posted,
@@ -43,6 +44,12 @@ inline AccountRecord make_account_record(const Account& account) {
 // `account` is the hold's, after the expiry.
 inline Expiry make_expiry(const HoldRecord& hold, const Account& account) {
   return {hold, account.get_funds(), account.held, account.posted, account.credit_limit};
+}
+
+// From version 4 on, a command is *restricted* if its sender lacks the role `clearing`, and so may not overdraw an
+// account at will. Returns the index of such a command, and 0 for any other.
+inline Index get_restricted_index(const CommandContext& context, StateMachineVersion version) {
+  return context.lacks_role(CommandRole::kClearing) && version >= 4 ? context.index : 0;
 }
 
 using AccountSlot = std::uint32_t;  // The account's rank in creation order. It has 31 bits.
@@ -94,7 +101,13 @@ class AccountTable {
     Account& account = accounts_.edit_row(slot);
     external_balances_[account.currency] += account.posted;
     external_balances_[currency] -= account.posted;
-    account = {account.id, account.posted, account.held, credit_limit, version, currency, status};
+    account = {account.id, account.posted, account.held, credit_limit,
+               version,    currency,       status,       account.restricted_debit_index};
+  }
+
+  // Call when a command takes `amount` of the account's funds. `restricted_index` is from get_restricted_index.
+  void record_debit(AccountSlot slot, Amount amount, Index restricted_index) {
+    if (restricted_index != 0 && amount != 0) accounts_.edit_row(slot).restricted_debit_index = restricted_index;
   }
 
   // Replaces one hold's part of `held`.
@@ -154,7 +167,8 @@ class AccountTable {
   using ExternalBalances = std::array<decltype(ExternalBalance::posted), kMaxCurrency + 1>;
 
   static std::vector<ExternalBalance> list_balances(const ExternalBalances& balances);
-  void load_version_3(SnapshotInput& input, HeldSum& held_sum);
+  template <std::size_t kColumnCount>
+  void load_columns(SnapshotInput& input, HeldSum& held_sum);
   void index_loaded_accounts(SnapshotInput& input);
 
   RowArray<Account> accounts_;

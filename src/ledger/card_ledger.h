@@ -49,7 +49,7 @@ class CardLedger {
   }
 
   // Both return 0 unless the bytes are a valid card command or card query, respectively.
-  std::size_t apply_command(Index index, Bytes command, ResultBuffer buffer);
+  std::size_t apply_command(const CommandContext& context, Bytes command, ResultBuffer buffer);
   [[nodiscard]] std::size_t execute_query(Bytes query, ResultBuffer buffer) const;
   [[nodiscard]] Nanoseconds get_query_deadline(Bytes query) const;
 
@@ -125,6 +125,7 @@ class CardLedger {
   struct Message {
     const Request& request;
     Index index = 0;
+    Index restricted_index = 0;  // From get_restricted_index.
     AccountSlot account_slot = kNoAccount;
     AccountSlot counterparty_slot = kNoAccount;  // Except in a post, the account's.
     NamedHold hold;
@@ -146,7 +147,7 @@ class CardLedger {
   };
 
   void apply_set_account(const Request& request, ResultBuffer buffer);
-  void apply_message(const Request& request, Index index, ResultBuffer buffer);
+  void apply_message(const Request& request, const CommandContext& context, ResultBuffer buffer);
   Decision apply_online_message(Message& message);
   [[nodiscard]] OutcomeRow create_outcome(const Message& message, const CardKey& key, const Effect& effect) const;
   Decision apply_repeat(Message& message, RowAddress address);

@@ -37,12 +37,13 @@ Amount add_saturated(Amount left, Amount right) { return left + std::min(right, 
 }  // namespace
 
 // Flattened, because passing the structs through memory stalls store forwarding.
-[[gnu::flatten]] std::size_t CardLedger::apply_command(Index index, Bytes command, ResultBuffer buffer) {
+[[gnu::flatten]] std::size_t CardLedger::apply_command(const CommandContext& context, Bytes command,
+                                                       ResultBuffer buffer) {
   if (!has_request_size(command)) return 0;
   const EncodedRequest encoded = load_request(command);
   if (!is_command(encoded.operation) || find_encoding_error(encoded) != nullptr) return 0;
   if (is_message(encoded.operation)) [[likely]] {
-    apply_message(expand_request(encoded), index, buffer);
+    apply_message(expand_request(encoded), context, buffer);
   } else if (version_ >= 4 || encoded.id == Id{}) {
     apply_set_account(expand_request(encoded), buffer);
   } else {
@@ -75,10 +76,11 @@ void CardLedger::apply_set_account(const Request& request, ResultBuffer buffer) 
   write_result(result, slot, 0, buffer);
 }
 
-void CardLedger::apply_message(const Request& request, Index index, ResultBuffer buffer) {
+void CardLedger::apply_message(const Request& request, const CommandContext& context, ResultBuffer buffer) {
   const AccountSlot slot = accounts_.find_account(request.account_id);
   Message message{.request = request,
-                  .index = index,
+                  .index = context.index,
+                  .restricted_index = get_restricted_index(context, version_),
                   .account_slot = slot,
                   .counterparty_slot =
                       request.operation == Operation::kPost ? accounts_.find_account(request.counterparty_id) : slot,
@@ -173,6 +175,10 @@ ResultCode CardLedger::undo_message(Message& message, const OutcomeRow& outcome)
   }
   const Account& account = accounts_.get_account(message.account_slot);
   const Account& counterparty = accounts_.get_account(message.counterparty_slot);
+  // Without the funds check, a restricted sender could spend the amount from the counterparty, and then take it back
+  // too, without limit. If none has taken any funds since the post, only the role `clearing` can have spent them.
+  const bool needs_funds = message.restricted_index == 0 || !outcome.is_version_4() ||
+                           counterparty.restricted_debit_index > outcome.get_index();
   if (!message.request.has_flag(kForce)) {
     if (account.currency != counterparty.currency && account.currency != 0 && counterparty.currency != 0) {
       return kCurrencyMismatch;
@@ -181,13 +187,14 @@ ResultCode CardLedger::undo_message(Message& message, const OutcomeRow& outcome)
     if (!outcome.is_version_4() && counterparty.status != AccountStatus::kActive) {
       return counterparty.status == AccountStatus::kClosed ? kAccountClosed : kAccountFrozen;
     }
-    // Otherwise an authorizer could spend the amount from the counterparty, and then take it back too, without limit.
-    if (applied_amount > counterparty.get_funds()) return kInsufficientFunds;
+    if (needs_funds && applied_amount > counterparty.get_funds()) return kInsufficientFunds;
   }
   if (applied_amount > counterparty.get_max_debit() || applied_amount > account.get_max_credit()) {
     return kBalanceOverflow;
   }
   accounts_.move_funds(message.counterparty_slot, message.account_slot, applied_amount);
+  // The post's own credit may be spent, so this may have taken that of a later post.
+  if (needs_funds) accounts_.record_debit(message.counterparty_slot, applied_amount, message.restricted_index);
   return kOk;
 }
 
@@ -252,6 +259,9 @@ bool CardLedger::has_space(const Message& message, const Effect& effect, std::si
 void CardLedger::apply_effect(Message& message, const Effect& effect) {
   if (effect.code != kOk) return;
   store_hold(message.hold, effect.hold);
+  if (is_request_for_funds(message.request)) {
+    accounts_.record_debit(message.account_slot, effect.applied_amount, message.restricted_index);
+  }
   if (message.request.operation == Operation::kPost) {
     accounts_.move_funds(message.account_slot, message.counterparty_slot, effect.applied_amount);
   }

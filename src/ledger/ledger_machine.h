@@ -55,11 +55,11 @@ class Ledger : public TableStateMachine {
   [[nodiscard]] HoldRecord get_open_hold(HoldSlot slot) const;
 
  private:
-  Result apply_request(const Request& request);
+  Result apply_request(const Request& request, Index restricted_index);
   Result apply_deposit(const Request& request);
   Result credit_account(const Request& request);
-  Result apply_hold(const Request& request);
-  Result try_open_hold(const Request& request, Retention retention);
+  Result apply_hold(const Request& request, Index restricted_index);
+  Result try_open_hold(const Request& request, Retention retention, Index restricted_index);
   Result apply_release_or_settle(const Request& request);
   Result apply_early_release(const Request& request);
   Result try_close_hold(const Request& request, const OpenHold& hold);

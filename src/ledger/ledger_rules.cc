@@ -86,8 +86,10 @@ ResultCode get_closed_code(const Request& request, const IdRecord& record) {
 [[gnu::flatten]] std::size_t Ledger::apply_command(const CommandContext& context, Bytes command, ResultBuffer result) {
   now_ns_ = context.timestamp_ns;
   const std::optional<Request> request = decode_request(command);
-  if (request && (version_ >= 2 || request->flags == 0)) return write_result(apply_request(*request), result);
-  const std::size_t size_bytes = version_ >= 3 ? cards_.apply_command(context.index, command, result) : 0;
+  if (request && (version_ >= 2 || request->flags == 0)) {
+    return write_result(apply_request(*request, get_restricted_index(context, version_)), result);
+  }
+  const std::size_t size_bytes = version_ >= 3 ? cards_.apply_command(context, command, result) : 0;
   return size_bytes != 0 ? size_bytes : write_result(make_decline(kMalformedRequest), result);
 }
 
@@ -131,12 +133,12 @@ void Ledger::advance_time(Nanoseconds timestamp_ns) {
   if (prefetcher_.prefetch_requests(commands, accounts_, holds_)) cards_.prefetch_commands(commands);
 }
 
-Result Ledger::apply_request(const Request& request) {
+Result Ledger::apply_request(const Request& request, Index restricted_index) {
   switch (request.operation) {
     case Operation::kDeposit:
       return apply_deposit(request);
     case Operation::kHold:
-      return apply_hold(request);
+      return apply_hold(request, restricted_index);
     case Operation::kRelease:
     case Operation::kSettle:
       return apply_release_or_settle(request);
@@ -173,7 +175,7 @@ Result Ledger::credit_account(const Request& request) {
   return make_result(kOk, account);
 }
 
-Result Ledger::apply_hold(const Request& request) {
+Result Ledger::apply_hold(const Request& request, Index restricted_index) {
   const auto [hold, record] = holds_.find_id(request.hold_id, IdNamespace::kHold);
   if (record != nullptr) return make_account_result(get_repeat_code(request, *record), request.account_id);
   if (hold != nullptr) {
@@ -185,7 +187,7 @@ Result Ledger::apply_hold(const Request& request) {
   if (const ResultCode code = version_ == 1 ? kOk : admit_id(request.hold_id, retention, kHoldsFull); code != kOk) {
     return make_account_result(code, request.account_id);
   }
-  const Result result = try_open_hold(request, retention);
+  const Result result = try_open_hold(request, retention, restricted_index);
   if (result.code != kOk && version_ >= 2) {
     const Outcome outcome(IdState::kDeclinedHold, static_cast<std::uint64_t>(result.code));
     holds_.add_record(retention, {request.hold_id, request.account_id, request.amount, outcome});
@@ -199,7 +201,7 @@ ResultCode Ledger::admit_id(HoldId id, Retention retention, ResultCode code_if_f
   return holds_.has_space_for_hold(retention) ? kOk : code_if_full;
 }
 
-Result Ledger::try_open_hold(const Request& request, Retention retention) {
+Result Ledger::try_open_hold(const Request& request, Retention retention, Index restricted_index) {
   const AccountSlot slot = accounts_.find_account(request.account_id);
   if (slot == kNoAccount) return make_decline(kUnknownAccount);
   const Account& account = accounts_.get_account(slot);
@@ -215,6 +217,7 @@ Result Ledger::try_open_hold(const Request& request, Retention retention) {
   holds_.open_hold(request.hold_id, retention, slot, request.amount,
                    add_duration(last_hold_start_ns_, timeout_ms * kMillisecond));
   accounts_.replace_held(slot, 0, request.amount);
+  accounts_.record_debit(slot, request.amount, restricted_index);
   return make_result(kOk, account);
 }
 

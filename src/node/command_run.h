@@ -44,7 +44,8 @@ class RequestWriter {
                           .sequence = record.requester.sequence,
                           .payload_checksum = compute_payload_checksum(payload),
                           .payload_size_bytes = static_cast<std::uint16_t>(payload.size()),
-                          .type = EntryType::kCommand});
+                          .type = EntryType::kCommand,
+                          .withheld_roles = record.requester.withheld_roles});
     copy_bytes(output.subspan(sizeof(EntryHeader)), payload);
     return true;
   }

@@ -37,7 +37,12 @@ struct EntryHeader {
   std::uint16_t mark_distance = 0;    // sequence - mark_distance is the session's lowest unfinished number.
   std::uint16_t payload_size_bytes = 0;
   EntryType type{};
-  std::array<std::uint8_t, 3> reserved{};
+  std::uint8_t withheld_roles = 0;  // Of a command; see CommandContext.
+  std::array<std::uint8_t, 2> reserved{};
+
+  [[nodiscard]] CommandContext get_command_context() const {
+    return {index, timestamp_ns, session_id, sequence, withheld_roles};
+  }
 };
 static_assert(sizeof(EntryHeader) == 64);
 
@@ -106,8 +111,8 @@ inline std::array<std::uint64_t, 8> encode_header(const EntryHeader& header) {
           header.sequence,
           header.payload_checksum | shift(header.commit_distance, 32),
           header.mark_distance | shift(header.payload_size_bytes, 16) |
-              shift(static_cast<std::uint8_t>(header.type), 32) | shift(header.reserved[0], 40) |
-              shift(header.reserved[1], 48) | shift(header.reserved[2], 56)};
+              shift(static_cast<std::uint8_t>(header.type), 32) | shift(header.withheld_roles, 40) |
+              shift(header.reserved[0], 48) | shift(header.reserved[1], 56)};
 }
 
 inline void store_header(MutableBytes output, const EntryHeader& header) {

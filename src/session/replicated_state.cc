@@ -91,8 +91,7 @@ inline void ReplicatedState::advance_time(const EntryHeader& header) {
 inline std::size_t ReplicatedState::execute_command(const EntryHeader& header, Bytes command, ResultBuffer result) {
   advance_time(header);
   try {
-    const std::size_t size_bytes = state_machine_->apply_command(
-        {header.index, header.timestamp_ns, header.session_id, header.sequence}, command, result);
+    const std::size_t size_bytes = state_machine_->apply_command(header.get_command_context(), command, result);
     check_result_size(size_bytes);
     return size_bytes;
   } catch (...) {

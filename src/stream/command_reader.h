@@ -12,10 +12,7 @@ namespace flatlog {
 // Precondition: `entry` is a command.
 inline CommittedCommand make_committed_command(const Entry& entry) {
   const EntryHeader& header = entry.header;
-  return {{header.index, header.timestamp_ns, header.session_id, header.sequence},
-          entry.payload,
-          header.checksum,
-          header.term};
+  return {header.get_command_context(), entry.payload, header.checksum, header.term};
 }
 
 // The part of Subscriber that is independent of the network and the clock. Its methods have the same contracts.

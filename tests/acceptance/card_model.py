@@ -94,6 +94,7 @@ class Outcome:
     decision: Decision
     version: int
     had_forced_post: bool
+    restricted_debit_count: int  # Of a post's counterparty, at the time of the post.
 
 
 class Evaluation(NamedTuple):
@@ -325,7 +326,8 @@ class CardModel(LedgerModel):
         decision = Decision(evaluation.code, evaluation.applied_amount, log_index)
         key = (message.origin_time_s, message.message_id)
         outcomes = self.deferred_outcomes if key in self.deferred_outcomes else self.outcomes
-        outcomes[key] = Outcome(get_fingerprint(message), decision, self.version, is_forced_post(message))
+        debit_count = self.accounts.get(message.argument, Account()).restricted_debit_count
+        outcomes[key] = Outcome(get_fingerprint(message), decision, self.version, is_forced_post(message), debit_count)
         return decision._replace(code=Code.OK) if is_reversal else decision
 
     def _repeat_message(self, message: CardRequest, outcome: Outcome) -> Decision:
@@ -350,12 +352,15 @@ class CardModel(LedgerModel):
             if outcome.version == 3 and not message.flags & Flag.FORCE and counterparty.status != AccountStatus.ACTIVE:
                 is_closed = counterparty.status == AccountStatus.CLOSED
                 return Decision(Code.ACCOUNT_CLOSED if is_closed else Code.ACCOUNT_FROZEN)
-            if not message.flags & Flag.FORCE and amount > max(counterparty.get_available(), 0):
+            is_unspent = outcome.version >= 4 and outcome.restricted_debit_count == counterparty.restricted_debit_count
+            needs_funds = not message.flags & Flag.FORCE and not (self.is_restricted and is_unspent)
+            if needs_funds and amount > max(counterparty.get_available(), 0):
                 return Decision(Code.INSUFFICIENT_FUNDS)
             if not (is_in_range(account, amount) and is_in_range(counterparty, -amount)):
                 return Decision(Code.BALANCE_OVERFLOW)
             self._book_external_amount(account, amount)  # The two cancel out if the currencies are still equal.
             self._book_external_amount(counterparty, -amount)
+            self._count_debit(counterparty, amount * needs_funds)
         elif code == Code.OK and (hold := self.holds.get((message.account_id, message.hold_id))):
             self._store_hold(replace(hold, remaining=max(hold.remaining - amount, 0)))
         outcome.decision = Decision(Code.REVERSED, amount, original_index)
@@ -433,6 +438,8 @@ class CardModel(LedgerModel):
         self._store_hold(evaluation.hold)
         if is_converted:
             self._close_hold(message.hold_id, HoldState.CONVERTED)
+        if message.operation != CardOperation.ADJUST:
+            self._count_debit(self.accounts[message.account_id], evaluation.applied_amount)
         if message.operation == CardOperation.POST:
             self.accounts[message.account_id].posted -= evaluation.applied_amount
             self.accounts[message.argument].posted += evaluation.applied_amount

@@ -26,6 +26,7 @@ from wire import (
     ENTRY_HEADER, MAX_WINDOW_SIZE, Entry, EntryType, Reply, RequestType, Status, decode_entry, split_entries,
 )
 
+CLEARING_ROLE_BIT = 2
 LAG_RECORD_KIND = 18  # The mark_distance of the no-op whose sequence is the lag in nanoseconds.
 
 Violations = Iterator[tuple[str, str]]  # The name of a rule, and a description.
@@ -253,6 +254,7 @@ class Checker:
             if entry.entry_type == EntryType.NO_OP and entry.mark_distance == LAG_RECORD_KIND:
                 model.apply_lag(entry.sequence)
             is_command = entry.entry_type == EntryType.COMMAND
+            model.is_restricted = bool(entry.withheld_roles & CLEARING_ROLE_BIT)
             result = model.apply_command(entry.payload, entry.log_index) if is_command else None
             if result and len(result) == CARD_RESULT.size:
                 self.card_result_counts[Code(result[0]).name] += 1

@@ -69,6 +69,7 @@ class Account:
     status: int = AccountStatus.ACTIVE
     version: int = 0
     rank: int = 0  # In creation order.
+    restricted_debit_count: int = 0
 
     def get_available(self) -> int:
         return self.posted + self.credit_limit - self.held
@@ -123,6 +124,7 @@ class LedgerModel:
         self.time_ns = 0
         self.last_start_ns = 0
         self.open_hold_count = 0
+        self.is_restricted = False  # Whether the next command's sender lacks the role clearing.
 
     def apply_settings(self, payload: bytes) -> None:
         state_machine_id, *values, id_retention_s, max_packed_holds = SETTINGS.unpack_from(payload)
@@ -218,6 +220,9 @@ class LedgerModel:
         hold.state, hold.debit = state, debit
         self._remember_record((False, hold_id))
 
+    def _count_debit(self, account: Account, amount: int) -> None:
+        account.restricted_debit_count += self.is_restricted and amount > 0
+
     def _book_external_amount(self, account: Account, amount: int) -> None:
         account.posted += amount
         self.external_balances[account.currency] -= amount
@@ -246,6 +251,7 @@ class LedgerModel:
         if hold.amount > max(account.get_available(), 0) or account.status != AccountStatus.ACTIVE:
             return encode_result(Code.INSUFFICIENT_FUNDS, account)
         account.held += hold.amount
+        self._count_debit(account, hold.amount)
         self.open_hold_count += 1
         self.last_start_ns = max(self.time_ns, self.last_start_ns + 1)
         hold.state, hold.deadline_ns = HoldState.OPEN, self.last_start_ns + timeout_ms * 1_000_000

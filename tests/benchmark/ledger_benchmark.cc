@@ -25,6 +25,7 @@ struct Options {
   bool uses_version_2 = false;
   IdKind id_kind = IdKind::kDerived;
   bool skips_snapshot = false;
+  bool is_restricted = false;
   std::uint64_t account_count = 1'000'000;
   std::uint64_t hold_count = 1'000'000;
   std::uint64_t retention_s = 5;
@@ -69,6 +70,7 @@ class Benchmark {
     const std::uint64_t record_count =
         std::max(used_count * 100 / options.fill_percent,
                  card::add_record_reserves(used_count, is_packed ? options.hold_count : 0));
+    if (options.is_restricted) context_.withheld_roles = static_cast<std::uint8_t>(CommandRole::kClearing);
     arena_.request_huge_pages();
     machine_ =
         get_ledger_type().create({{"max_accounts", options.account_count + kAcquirerCount},
@@ -212,6 +214,7 @@ int main(int argument_count, char** arguments) {
   app.add_flag("--version-2", options.uses_version_2, "Send hold and settle of version 2, instead of card commands");
   flatlog::ledger::add_id_kind_option(app, options.id_kind);
   app.add_flag("--no-snapshot", options.skips_snapshot, "Skip the save and the load, which keep a snapshot in memory");
+  app.add_flag("--restricted", options.is_restricted, "The sender lacks the role clearing");
   app.add_option("--accounts", options.account_count)->check(CLI::PositiveNumber);
   app.add_option("--holds", options.hold_count, "Open holds")->check(CLI::PositiveNumber);
   app.add_option("--retention-s", options.retention_s, "For how long ids are remembered")->check(CLI::PositiveNumber);

@@ -14,7 +14,7 @@ REQUEST_HEADER = struct.Struct("<IH2xQQQ")
 REPLY_HEADER = struct.Struct("<IH2xQQQ20xIBB6x")
 STREAM_REQUEST = struct.Struct("<IH2xQQIB3x")
 STREAM_HEADER = struct.Struct("<IH2xQQq")
-ENTRY_HEADER = struct.Struct("<QQQqQQIIHHB3x")
+ENTRY_HEADER = struct.Struct("<QQQqQQIIHHBB2x")
 CONNECT_TIMEOUT_S = 5.0
 MAX_WINDOW_SIZE = 16384
 
@@ -57,6 +57,7 @@ class Entry(NamedTuple):
     mark_distance: int
     payload_size_bytes: int
     entry_type: int
+    withheld_roles: int
     payload: bytes
 
 

@@ -87,6 +87,7 @@ class CardModel {
     if (account.status != AccountStatus::kActive || request.amount > std::max<Integer>(account.available, 0)) {
       return kInsufficientFunds;
     }
+    take_funds(request.account_id, request.amount);
     last_start_ns_ = std::max(time_ns_, last_start_ns_ + 1);
     old_holds_[request.hold_id.low] = {request.hold_id, request.account_id, request.amount,
                                        last_start_ns_ + request.timeout_ms * kMillisecond};
@@ -140,6 +141,7 @@ class CardModel {
   }
 
   StateMachineVersion version = get_ledger_type().max_version;
+  bool is_restricted = false;  // Whether the next command's sender lacks the role `clearing`.
   // How often each rule of the packed rows and the reserves was applied.
   std::map<std::string, std::size_t> rule_counts;
 
@@ -149,6 +151,7 @@ class CardModel {
     OutcomeResult result;
     StateMachineVersion version = 0;
     bool had_forced_post = false;
+    bool may_be_spent = false;  // A restricted sender has since taken funds of the counterparty.
   };
 
   struct Timed {
@@ -254,6 +257,12 @@ class CardModel {
     const Integer held = account.held + held_change;
     return held > kMaxBalance || posted + account.credit_limit > kMaxBalance || held - posted > kMaxBalance;
   }
+  void take_funds(AccountId id, Integer amount) {
+    if (!is_restricted || amount == 0) return;
+    for (auto* outcomes : {&outcomes_, &deferred_}) {
+      for (Outcome& outcome : *outcomes) outcome.may_be_spent |= outcome.request.counterparty_id == id;
+    }
+  }
   void move_funds(const Request& request, Integer amount) {
     accounts_[request.account_id].posted -= static_cast<Balance>(amount);
     accounts_[request.counterparty_id].posted += static_cast<Balance>(amount);
@@ -317,6 +326,31 @@ class CardModel {
            outcome.result.outcome_code == kOk && outcome.result.applied_amount < request.amount;
   }
 
+  ResultCode check_unforced_reversal(const Request& request, const Outcome& outcome, bool may_overdraw) {
+    const AccountResult counterparty = get_account(request.counterparty_id);
+    const std::set<Currency> currencies{0, get_account(request.account_id).currency, counterparty.currency};
+    if (currencies.size() == 3) return kCurrencyMismatch;
+    if (outcome.version == 3 && counterparty.status == AccountStatus::kClosed) return kAccountClosed;
+    if (outcome.version == 3 && counterparty.status == AccountStatus::kFrozen) return kAccountFrozen;
+    const Amount amount = outcome.result.applied_amount;
+    if (amount == 0 || Integer{amount} <= counterparty.available) return kOk;
+    ++rule_counts[may_overdraw ? "reversal with an overdraft" : "reversal without funds"];
+    return may_overdraw ? kOk : kInsufficientFunds;
+  }
+
+  ResultCode reverse_post(const Request& request, const Outcome& outcome) {
+    const bool may_overdraw = is_restricted && outcome.version >= 4 && !outcome.may_be_spent;
+    const ResultCode code = request.has_flag(kForce) ? kOk : check_unforced_reversal(request, outcome, may_overdraw);
+    if (code != kOk) return code;
+    const Integer amount = outcome.result.applied_amount;
+    if (overflows_account(request.account_id, amount, 0) || overflows_account(request.counterparty_id, -amount, 0)) {
+      return kBalanceOverflow;
+    }
+    move_funds(request, -amount);
+    if (!may_overdraw) take_funds(request.counterparty_id, amount);
+    return kOk;
+  }
+
   Result apply_repeat(const Request& request, Outcome& outcome) {
     if (has_conflict(request, outcome)) return {.code = kIdConflict};
     const auto [found_code, code, reserved_bytes, amount, index] = outcome.result;
@@ -328,23 +362,7 @@ class CardModel {
       return {.code = kIdConflict};
     }
     if (code == kOk && request.operation == Operation::kPost) {
-      const std::set<Currency> currencies{0, get_account(request.account_id).currency,
-                                          get_account(request.counterparty_id).currency};
-      if (!request.has_flag(kForce) && currencies.size() == 3) return {.code = kCurrencyMismatch};
-      const AccountStatus status =
-          outcome.version == 3 ? get_account(request.counterparty_id).status : AccountStatus::kActive;
-      if (!request.has_flag(kForce) && status == AccountStatus::kClosed) return {.code = kAccountClosed};
-      if (!request.has_flag(kForce) && status == AccountStatus::kFrozen) return {.code = kAccountFrozen};
-      if (!request.has_flag(kForce) && amount != 0 &&
-          Integer{amount} > get_account(request.counterparty_id).available) {
-        ++rule_counts["reversal without funds"];
-        return {.code = kInsufficientFunds};
-      }
-      if (overflows_account(request.account_id, amount, 0) ||
-          overflows_account(request.counterparty_id, -Integer{amount}, 0)) {
-        return {.code = kBalanceOverflow};
-      }
-      move_funds(request, -Integer{amount});
+      if (const ResultCode decline = reverse_post(request, outcome); decline != kOk) return {.code = decline};
     } else if (Timed* hold = find_card_hold(request); code == kOk && hold != nullptr) {
       hold->remaining -= std::min(hold->remaining, amount);
       if (hold->remaining == 0) erase_record(*hold);
@@ -447,6 +465,7 @@ class CardModel {
     if (code != kOk) return {.code = code, .original_index = index_};
     store_hold(request, old, hold);
     if (is_post) move_funds(request, amount);
+    if (request.operation != Operation::kAdjust) take_funds(request.account_id, amount);
     if (request.operation == Operation::kAdjust)
       amount = std::max(remaining - old.remaining, old.remaining - remaining);
     return {.applied_amount = static_cast<Amount>(amount), .original_index = index_};

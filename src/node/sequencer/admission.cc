@@ -375,7 +375,8 @@ void Admission::admit_command(const RequestRecord& record, Session& session, Byt
                                                 .sequence = sequence,
                                                 .payload_checksum = requester.payload_checksum,
                                                 .mark_distance = static_cast<std::uint16_t>(sequence - mark),
-                                                .type = EntryType::kCommand},
+                                                .type = EntryType::kCommand,
+                                                .withheld_roles = requester.withheld_roles},
                                                payload));
   if (!is_command_run(requester)) record_last_command(session, sequence);
 }

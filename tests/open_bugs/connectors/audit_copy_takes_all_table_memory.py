@@ -6,7 +6,7 @@ from pathlib import Path
 from harness import ROOT, Cluster, EventInstance, encode_set_account, parse_arguments, report_result, wait_until
 
 MAX_ACCOUNTS = 3_000_000
-TABLE_MIB = MAX_ACCOUNTS * 51 >> 20  # By docs/operations/deployment.md. The other tables are small.
+TABLE_MIB = MAX_ACCOUNTS * 59 >> 20  # By docs/operations/deployment.md. The other tables are small.
 BASE_MIB = 50  # For the rest of the process.
 
 arguments = parse_arguments(__doc__)

@@ -21,6 +21,7 @@ class RandomHistory {
       : random_(seed),
         has_packed_holds_(has_packed_holds),
         has_lag_(seed % 7 >= 5),
+        has_roles_(seed % 13 >= 4),
         exact_({{"max_accounts", kAccountCount - seed % 2},
                 {"max_holds", 1000},
                 {"max_card_records", seed % 5 == 0 ? 600 : draw_number(1, 40)},
@@ -46,6 +47,7 @@ class RandomHistory {
     if (has_chance(12)) return apply_old_command();
     const Request request = generator_.draw_command(kStartTimeNs + offset_ns_, lag_ns_);
     ASSERT_STREQ(get_request_error(request), nullptr);
+    select_sender(view_bytes(encode_request(request)));
     const Result result = exact_.execute_request(request);
     ASSERT_EQ(result, model_.apply_command(request, exact_.get_last_index()));
     ASSERT_EQ(result, oversized_.execute_request(request));
@@ -73,8 +75,17 @@ class RandomHistory {
     model_.advance_time(kStartTimeNs + offset_ns_);
   }
 
+  // It draws no random number, so that a seed gives the same commands with and without roles.
+  void select_sender(Bytes command) {
+    model_.is_restricted =
+        has_roles_ && get_required_role(command) != Role::kClearing && exact_.get_last_index() % 4 != 0;
+    exact_.set_restricted(model_.is_restricted);
+    oversized_.set_restricted(model_.is_restricted);
+  }
+
   void apply_old_command() {
     const ledger::Request request = generator_.draw_old_command();
+    select_sender(view_bytes(request));
     const ledger::Result result = exact_.apply_request(request);
     ASSERT_EQ(result.code, model_.apply_old_command(request));
     ASSERT_EQ(result, oversized_.apply_request(request));
@@ -130,6 +141,7 @@ class RandomHistory {
   Random random_;
   bool has_packed_holds_;
   bool has_lag_;
+  bool has_roles_;
   TestCardLedger exact_;
   TestCardLedger oversized_;
   StateMachineSettings settings_;
@@ -150,8 +162,8 @@ TEST(CardPropertyTest, AgreesWithTheModelWhateverTheReservedCapacityAndReloads) 
     }
     for (const auto& [rule, count] : history.get_model().rule_counts) seen_rules.insert(rule);
   }
-  EXPECT_THAT(seen_rules,
-              testing::IsSupersetOf({"deleted deferred outcome", "replaced outcome", "reversal without force"}));
+  EXPECT_THAT(seen_rules, testing::IsSupersetOf({"deleted deferred outcome", "replaced outcome",
+                                                 "reversal without force", "reversal with an overdraft"}));
   EXPECT_EQ(seen_codes.size(), 18) << "every code of a valid card command";
 }
 

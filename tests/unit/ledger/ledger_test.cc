@@ -206,7 +206,7 @@ TEST_P(LedgerTest, SnapshotOfManyBlocksRoundTripsAndIsCompact) {
 }
 
 TEST(LedgerMemoryTest, MemoryIsProportionalToTheCapacities) {
-  EXPECT_LT(TestLedger({}).get_memory_bytes(), 515 * kMebibyte);
+  EXPECT_LT(TestLedger({}).get_memory_bytes(), 523 * kMebibyte);
   EXPECT_LT(TestLedger({{"max_accounts", 8}, {"max_holds", 8}, {"max_early_releases", 8}, {"max_card_records", 16}})
                 .get_memory_bytes(),
             kMebibyte + 804 * kKibibyte);

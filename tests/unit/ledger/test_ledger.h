@@ -69,6 +69,10 @@ class TestLedger {
 
   // Sets the time of later entries.
   void set_time(Nanoseconds offset_ns) { time_ns_ = kStartTimeNs + offset_ns; }
+  // Sets whether the sender of later commands lacks the role `clearing`.
+  void set_restricted(bool is_restricted) {
+    withheld_roles_ = is_restricted ? static_cast<std::uint8_t>(CommandRole::kClearing) : 0;
+  }
   void apply_no_op() {
     view_checker_.record_entry();
     machine_->advance_time(time_ns_);
@@ -109,13 +113,15 @@ class TestLedger {
  private:
   Bytes apply_entry(Bytes command) {
     apply_no_op();
-    return Bytes(buffer_).first(machine_->apply_command({++last_index_, time_ns_}, command, buffer_));
+    const CommandContext context{.index = ++last_index_, .timestamp_ns = time_ns_, .withheld_roles = withheld_roles_};
+    return Bytes(buffer_).first(machine_->apply_command(context, command, buffer_));
   }
 
   Arena arena_{kGibibyte};
   std::unique_ptr<StateMachine> machine_;
   ViewChecker view_checker_{*machine_};
   Index last_index_ = 0;
+  std::uint8_t withheld_roles_ = 0;
   Nanoseconds time_ns_ = kStartTimeNs;
   std::array<std::byte, kMaxResultBytes> buffer_{};
 };

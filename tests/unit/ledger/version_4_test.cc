@@ -5,7 +5,6 @@
 
 #include "protocol/state_machine_id.h"
 #include "session/replicated_state.h"
-#include "support/known_issue.h"
 #include "test_card_ledger.h"
 
 namespace flatlog::ledger::card {
@@ -143,18 +142,6 @@ TEST_F(Version4Test, ReversalIgnoresTheStatusOfTheCounterparty) {
                      .status = status});
     EXPECT_EQ(send_post(kReverse).posted, 0);
   }
-}
-
-TEST_F(Version4Test, KnownIssueReversalIsDeclinedAfterAPayout) {
-  ASSERT_EQ(send_post(0).code, kOk);
-  execute_command({.operation = Operation::kSetAccount, .account_id = 3, .version = 1});
-  execute_command({.operation = Operation::kPost,
-                   .id = {2},
-                   .origin_time_s = kStartTimeS,
-                   .account_id = 2,
-                   .counterparty_id = 3,
-                   .amount = 1100});
-  check_known_issue(send_post(kReverse).code == kOk, "a gateway cannot reverse a post whose counterparty has paid out");
 }
 
 // An authorizer that could overdraw a counterparty even once would double its funds in each round.

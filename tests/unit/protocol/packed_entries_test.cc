@@ -53,6 +53,7 @@ TEST(PackedEntriesTest, EveryValueOfEveryFieldIsRestored) {
       header.commit_distance = draw_value();
       header.mark_distance = draw_value();
       header.type = static_cast<EntryType>(draw_value());
+      header.withheld_roles = draw_value();
       for (std::uint8_t& value : header.reserved) value = draw_value();
       entry.payload.resize(draw_value() % (kMaxCommandBytes + 1), std::byte{1});
     });
