@@ -43,9 +43,7 @@ class CardLedger {
   void apply_settings() {
     packed_.set_capacity(settings_.max_packed_holds);
     idle_end_ns_ = 0;
-    // A message adds at most an outcome or a batch, and a hold.
-    ample_unused_count_ =
-        count_reserved_records(Priority::kRequest, settings_.max_card_records, settings_.max_card_records) + 2;
+    ample_unused_count_ = count_ample_records(settings_.max_card_records);
   }
 
   // Both return 0 unless the bytes are a valid card command or card query, respectively.
@@ -185,9 +183,15 @@ class CardLedger {
     if (address != kNoRow && version_ >= 4) return window_.is_before_start(origin_time_s);
     return window_.is_too_old(origin_time_s) || (version_ < 4 && window_.is_between_windows(origin_time_s, get_time()));
   }
-  // No message is refused while at most half of the records are used.
+  // With this many unused records and `hold_count` holds without a record, every message has space. It adds at most an
+  // outcome or a batch, and a hold.
+  [[nodiscard]] std::size_t count_ample_records(std::size_t hold_count) const {
+    return count_reserved_records(Priority::kRequest, settings_.max_card_records, hold_count) + 2;
+  }
+  // An entry takes at most the space that the next sweep frees, so deferred outcomes cause no refusal.
   [[nodiscard]] bool has_space_for_deferred_outcomes() const {
-    return version_ >= 4 && table_.get_row_count() <= settings_.max_card_records / 2;
+    return version_ >= 4 &&
+           table_.get_row_count() + count_ample_records(count_holds_without_record()) <= settings_.max_card_records;
   }
   // Returns CardTable::kNoDeadlineS if there is no hold or batch.
   [[nodiscard]] std::int64_t get_earliest_deadline_s() const {

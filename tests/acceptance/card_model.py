@@ -227,7 +227,9 @@ class CardModel(LedgerModel):
         return len(self.timed_records) + len(self.outcomes) + len(self.deferred_outcomes)
 
     def _try_forget(self, origin_time_s: int) -> bool:
-        has_space = self.version >= 4 and 2 * self._count_records() <= self.settings.max_card_records
+        capacity = self.settings.max_card_records
+        reserve = min(len(self.packed_rows) + self.open_hold_count, capacity // 4) + 4 * -(-capacity // 1024)
+        has_space = self.version >= 4 and self._count_records() + 2 + reserve <= capacity
         if has_space and not self.window.is_too_old(origin_time_s):
             return False
         self.window.forget_time(origin_time_s)

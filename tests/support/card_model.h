@@ -177,7 +177,8 @@ class CardModel {
   }
   bool try_forget(const Outcome& outcome) {
     const std::int64_t time_s = outcome.request.origin_time_s;
-    if (version >= 4 && !window_.is_too_old(time_s) && 2 * get_used_count() <= settings_.capacities[5]) return false;
+    const std::size_t needed_count = get_used_count() + 2 + get_reserve("request", get_other_hold_count());
+    if (version >= 4 && !window_.is_too_old(time_s) && needed_count <= settings_.capacities[5]) return false;
     window_.forget_time(time_s);
     return true;
   }

@@ -93,6 +93,22 @@ TEST_F(Version4Test, OriginTimeOfCorrectedClocksIsAcceptedLaterAndAppliesNothing
   EXPECT_EQ(ledger_.get_machine().get_next_deadline(), kNoDeadline);
 }
 
+TEST_F(Version4Test, OriginTimeOfCorrectedClocksIsAcceptedAfterTheTableWasNearlyFull) {
+  set_clocks(0, kHourS);
+  post_.origin_time_s += kHourS;
+  ASSERT_EQ(send_post(0).code, kOk);
+  set_clocks(10, 0);
+  Request other_post = post_;
+  std::tie(other_post.origin_time_s, other_post.amount) = std::pair(kStartTimeS, 0);
+  for (other_post.id = {1}; other_post.id.low <= 190; ++other_post.id.low) {
+    ASSERT_EQ(execute_command(other_post).code, kOk);
+  }
+  set_clocks(kHourS, 0);
+  EXPECT_TRUE(send_post(0).has_flag(kIsRepeat));
+  post_.id = {2};
+  EXPECT_EQ(send_post(0).code, kOk);
+}
+
 TEST_F(Version4Test, DeferredOutcomesTakeNoSpaceFromNewMessages) {
   post_.amount = 0;
   const auto count_accepted_posts = [&] {
@@ -122,14 +138,14 @@ TEST_F(Version4Test, DeletionOfADeferredOutcomeKeepsRecentMessagesOfItsSecondRev
   Request other_post = post_;
   other_post.amount = 0;
   ++other_post.origin_time_s;
-  for (other_post.id = {3}; other_post.id.low < 110; ++other_post.id.low) {
+  for (other_post.id = {3}; other_post.id.low < 197; ++other_post.id.low) {
     ASSERT_EQ(execute_command(other_post).code, kOk);
   }
   EXPECT_EQ(ledger_.get_outcome(post_.origin_time_s, post_.id).applied_amount, 100);
   EXPECT_TRUE(send_post(0).has_flag(kIsRepeat));
   EXPECT_EQ(send_post(kReverse).posted, -100);
   post_.id = {1};
-  EXPECT_EQ(send_post(0).code, kIdTooOld) << "over half of the records are used, so its outcome is deleted";
+  EXPECT_EQ(send_post(0).code, kIdTooOld) << "new messages needed its record, so its outcome is deleted";
 }
 
 TEST_F(Version4Test, ReversalIgnoresTheStatusOfTheCounterparty) {
