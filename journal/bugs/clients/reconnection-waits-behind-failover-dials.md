@@ -20,4 +20,18 @@ with nothing to send on. So did a new session, which cannot register on a borrow
 **Fix.** A session also borrows while other sessions do, or while the process has a backlog of dials to the leader. One that cannot borrow gets the loop's next connection.
 `reconnect_session` now resends at the next poll, as a real reset does; before, the session's requests waited for its next submit or its dial. That part concerns only load tests.
 
+The slowest request in ms, on `emulated`, with under 1.4 s of stolen time per run. All runs verified, and only the marked one had misses. The short workload lasts 5 s instead of 12.
+
+| Build | Workload | Kill | Pause of 200 ms | Outside both |
+|---|---|---|---|---|
+| Before | Full; short | 833; 827 | 850; 923 | 610; 701 |
+| Borrowing again and the dial order | Short | 9.1 | 71 | 26 |
+| And the change of `reconnect_session` | Full, three runs | 7.3, 8.3, 14.3 | 77, 72, 76 | 3.0, 4.5, 6.6 |
+| Before, with TLS: 20,883 misses | Short | 5,537 | 5,537 | 3,884 |
+| Borrowing again and the dial order, with TLS | Short | 19 | 79 | 53 |
+| And the change of `reconnect_session`, with TLS | Full | 7.8 | 75 | 11 |
+
+Of the pause's remaining time, 55 ms are the commit gap, and the rest is the commit of about 35,000 retries. Each run has 12 blocking switches on hot threads, all during the pause, probably one
+for each thread that `SIGSTOP` stops. With standby connections and TLS at the peak, one run each, a kill took 5.6 ms before and 7.0 after, and a partition 64 in both.
+
 **Tests.** `DialBacklogTest`. `ReplyToAnAbandonedLoanIsDiscarded` now expects the retry on the watch connection.

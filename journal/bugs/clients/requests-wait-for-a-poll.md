@@ -28,6 +28,21 @@ takes it at once also in a paced loop. An idle channel forgets its queue delay a
 **Cost.** A change of the transport sends up to one congestion window twice, and a repeated query runs twice. A C++, C or Python
 program on a network that limits packets loses the packing, until it sets `paces_requests` or `FLATLOG_SUBMIT_COALESCED`. Python has no such switch, and packs each batch.
 
+Three alternating runs each, on one host with volatile storage:
+
+| Load | Before | After |
+|---|---|---|
+| The benchmark at 150,000/s from 2,000 gateways, whose requests `htb` limits to 75,000 packets/s: all `ok`; p50 / p99 in ms | 48 / 90, 46 / 88, 36 / 62 | 46 / 84, 51 / 97, 49 / 92 |
+| C++ loop with default options at 20,000/s: p99 in µs | 99, 105, 100 | 113, 93, 102 |
+| Coalesced C submits at 200,000/s: p99 in µs | 162, 159, 154 | 170, 183, 165 |
+| C with 1 command in flight, per second | 11,200, 12,100, 11,900 | 11,300, 11,400, 12,500 |
+| With 40 | 358,000, 354,000, 372,000 | 367,000, 437,000, 434,000 |
+| With 256 | 1,091,000, 976,000, 977,000 | 1,110,000, 1,112,000, 969,000 |
+
+**A failed attempt.** The generator flushes after every 16 requests of a backlog, and a flush now ends the packing. Polling there instead raised its lag at
+3,000,000/s from 4.8 to 12 ms at p99, and omitting the call gained nothing, so it still flushes. At 1,200,000/s, p99 was then 2.7 and 3.5 ms, against
+1.9, 2.1 and 13.6 before. Those runs had 1.5 to 5 s of stolen time, so a cost of about 0.6 ms there is possible and not shown.
+
 **Remains.** A request still waits while a reply is overdue and the congestion window is full, as it would behind a full socket buffer,
 and behind 16 unanswered requests if it is a long query.
 
