@@ -70,6 +70,7 @@ struct RequestOptions {
 struct SubmitResult {
   // kOk: exactly one Completion follows. Otherwise none does, and nothing was sent: kBusy with
   // kWindowFull or kQueueFull (the pool, or an overloaded leader), or kInvalidRequest with kCommandTooLarge.
+  // Once the leader is lost, and until another serves, kQueueFull has the status kNotLeader.
   Status status = Status::kOk;
   Reason reason = Reason::kNone;
   Sequence sequence = 0;

@@ -107,7 +107,7 @@ std::int32_t SharedSession::submit_batch(const std::byte* payloads, std::span<co
   Reason reason = Reason::kNone;
   for (std::size_t index = 0; index + 1 < offsets.size() && reason == Reason::kNone; ++index) {
     const Bytes payload(payloads + offsets[index], offsets[index + 1] - offsets[index]);
-    reason = pass_to_loop({payload, first_token + index, timeout_ns, flags});
+    reason = pass_to_loop({payload, first_token + index, timeout_ns, flags}).reason;
     if (reason == Reason::kNone) ++accepted_count;
   }
   burst_submit_count_ = 0;
@@ -230,16 +230,16 @@ Reason SharedSession::submit_and_schedule_write(const Submission& submission) {
   if ((submission.flags & (FLATLOG_SUBMIT_COALESCED | FLATLOG_SUBMIT_DEFERRED)) == FLATLOG_SUBMIT_COALESCED &&
       !has_deferred_requests_ && contender_count_ == 0 &&
       read_monotonic_ns() - last_write_time_ns_ >= kMinWriteIntervalNs) {
-    const Reason reason = pass_to_loop(submission, SendMode::kPaced);
+    const Reason reason = pass_to_loop(submission, SendMode::kPaced).reason;
     last_write_time_ns_ = read_monotonic_ns();
     return reason;
   }
-  const Reason reason = pass_to_loop(submission);
+  const Reason reason = pass_to_loop(submission).reason;
   schedule_write(submission.flags);
   return reason;
 }
 
-Reason SharedSession::pass_to_loop(const Submission& submission, SendMode mode) {
+SubmitResult SharedSession::pass_to_loop(const Submission& submission, SendMode mode) {
   const auto& [payload, token, timeout_ns, flags] = submission;
   const RequestOptions options{.token = token,
                                .timeout_ns = timeout_ns == 0 ? kDefaultRequestTimeoutNs : timeout_ns,
@@ -249,7 +249,7 @@ Reason SharedSession::pass_to_loop(const Submission& submission, SendMode mode) 
                                                                   : loop_->submit_command(session_, payload, options);
   if (result.is_accepted()) ++unfinished_count_;
   is_connecting_allowed_ = true;
-  return result.reason;
+  return result;
 }
 
 void SharedSession::drain_submissions() {
@@ -257,8 +257,8 @@ void SharedSession::drain_submissions() {
   submissions_.drain_submissions([&](const Submission& submission) {
     // A deferred request may also be coalesced.
     if ((submission.flags & FLATLOG_SUBMIT_DEFERRED) == 0) common_flags &= submission.flags;
-    if (const Reason reason = pass_to_loop(submission); reason != Reason::kNone) {
-      refusals_.push_back({submission.token, reason});
+    if (const SubmitResult result = pass_to_loop(submission); !result.is_accepted()) {
+      refusals_.push_back({submission.token, result.status, result.reason});
       ++unfinished_count_;
       wake_poller();
     }
@@ -319,8 +319,9 @@ std::size_t SharedSession::take_completions(std::span<flatlog_completion> comple
   }
   untaken_ = untaken_.subspan(count);
   for (; count < completions.size() && !refusals_.empty(); refusals_.pop_back()) {
-    const auto [token, reason] = refusals_.back();
-    completions[count++] = {.token = token, .status = FLATLOG_STATUS_BUSY, .reason = static_cast<std::uint8_t>(reason)};
+    const auto [token, status, reason] = refusals_.back();
+    completions[count++] = {
+        .token = token, .status = static_cast<std::uint8_t>(status), .reason = static_cast<std::uint8_t>(reason)};
   }
   unfinished_count_ -= count;
   return count;

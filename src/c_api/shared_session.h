@@ -52,6 +52,7 @@ class SharedSession {
   // Of a queued submission, whose caller was told that a completion follows.
   struct Refusal {
     std::uint64_t token;
+    Status status;
     Reason reason;
   };
 
@@ -66,7 +67,7 @@ class SharedSession {
   bool sleep_until_readable(Nanoseconds timeout_ns);
 
   // The caller of these holds mutex_.
-  Reason pass_to_loop(const Submission& submission, SendMode mode = SendMode::kDeferred);
+  SubmitResult pass_to_loop(const Submission& submission, SendMode mode = SendMode::kDeferred);
   Reason submit_and_schedule_write(const Submission& submission);
   void drain_submissions();
   void schedule_write(std::uint32_t flags);

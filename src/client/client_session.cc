@@ -22,6 +22,8 @@ constexpr Nanoseconds kMaxBulkIntervalNs = 250 * kMicrosecond;
 // After this many short results in a row, queries may use datagrams again. A long result then takes a second attempt.
 constexpr std::size_t kLongQueryCredit = 16;
 constexpr int kMaxProbeCount = 60;  // Two for each retransmission timeout.
+// A refused keep-alive is repeated after this fraction of its interval.
+constexpr Nanoseconds kKeepAliveRetryDivisor = 8;
 
 }  // namespace
 
@@ -441,7 +443,10 @@ bool ClientSession::handle_reply(ReplyHeader header, Bytes payload, Nanoseconds 
       return std::exchange(is_control_request_pending_, false) && handle_registration_reply(header, payload);
     case RequestType::kKeepAlive:
       if (header.session_id == 0) return std::exchange(is_probe_pending_, false);
-      if (session_id_ != 0 && !needs_other_leader(header.status)) postpone_control_request(keep_alive_interval_ns_);
+      if (session_id_ != 0 && !needs_other_leader(header.status)) {
+        postpone_control_request(keep_alive_interval_ns_ /
+                                 (header.status == Status::kBusy ? kKeepAliveRetryDivisor : 1));
+      }
       return std::exchange(is_control_request_pending_, false);
     case RequestType::kCloseSession:
       if (lifecycle_ != Lifecycle::kClosing || !requests_.is_empty()) return false;

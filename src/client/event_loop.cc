@@ -200,7 +200,8 @@ class PollingEventLoop final : public EventLoop {
     check_process();
     ClientSession& session = get_open_session(handle);
     read_clock();
-    const SubmitResult result = session.queue_request(type, payload, options);
+    SubmitResult result = session.queue_request(type, payload, options);
+    if (result.reason == Reason::kQueueFull && context_.tracker.has_lost_leader()) result.status = Status::kNotLeader;
     ++submit_count_;
     if (!options.defers_send) {
       session.send_requests();

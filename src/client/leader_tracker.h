@@ -30,6 +30,7 @@ class LeaderTracker {
   // Indexed by slot. The size never changes.
   [[nodiscard]] std::span<const ReplicaWatch> get_watches() const { return watches_; }
   [[nodiscard]] const std::optional<Leader>& get_leader() const { return leader_; }
+  [[nodiscard]] bool has_lost_leader() const { return !leader_ && leader_term_ != 0; }
   [[nodiscard]] Term get_leader_term() const { return leader_term_; }
   [[nodiscard]] FrameConnection& get_watch_connection(std::size_t slot_index) {
     return watches_[slot_index].get_connection();

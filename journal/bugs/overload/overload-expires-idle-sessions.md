@@ -6,7 +6,8 @@
 
 **Fix.** After an overflow, an eighth of the agent's queue and of its unanswered requests is kept for light connections: those with fewer than four unanswered requests, and without an overflow of their own in the last
 election timeout. That also serves their commands and queries. Without the second condition, a flooding connection whose requests had all been refused would count as light. No session expired in the same run.
+The library also repeats a refused keep-alive after an eighth of the interval.
 
 **Cost.** Outside an overflow, one comparison per request.
 
-**Test.** `FlowControlTest.LightConnectionHasRoomWhileOthersOverflowTheAgent`.
+**Tests.** `FlowControlTest.LightConnectionHasRoomWhileOthersOverflowTheAgent`, `RefusalTest.RefusedKeepAliveIsRepeatedBeforeTheSessionExpires`.
