@@ -19,3 +19,59 @@ quadratic save. Their entries in `bugs/` have the causes. This file has the opti
 | Keep the side files open | Leaves the stall after any other change of the directory. Not built. |
 | A background task scans, and acknowledgements wait for it | The same stall. Without the wait, a write is acknowledged after a deletion. Not built. |
 | **Look up the names that inotify reports** | 7 files instead of 1,644, which are those that the run wrote. |
+
+## Segments
+
+A probe called `SegmentAllocator` and `SegmentSet` with a cold cache; three alternating runs of each version.
+
+| Segments | Rollover in 0.4.0, µs | With the ordered ring | Finding each segment once, as a start does, ms | With the index |
+|---|---|---|---|---|
+| 6 | 1.1 to 1.9 | 1.7 to 1.8 | 0.00 | 0.00 |
+| 768 | 14 to 18 | 2.5 to 3.0 | 0.18 to 0.24 | 0.00 |
+| 65,536 | 2,400 to 3,100 | 3.2 to 3.7 | 3,000 to 3,300 | 1.4 |
+
+A truncation makes first indexes fall, so a plain binary search over them would be wrong. Each item has the minimum of
+its own and all later first indexes instead.
+
+## The other loops
+
+A model read the loops that the sequencer, the executor, the workers, the peer agents and the log writer reach.
+
+| Step | Bound |
+|---|---|
+| Session expiry; the lowest free session slot | Grew with `max_sessions`. Now 256 slots per poll; 258 words. |
+| A leader notice; the search for the slowest reader when the output pool is full | Grew with `max_connections`. Now about 256 watchers or bitmap words per poll; the connections that have unsent replies. |
+| Opening a view for a save or a state check | Copies the registered values, and sets one pointer per table. Reading, and the end of the view, run in the background. |
+| Hold expiry and the id window | A constant number per entry; a tree of deadlines. |
+| Ring eviction, log time and term starts | Binary searches. |
+| Status, result checks and elections | The members. A changed revocation list is copied, with at most 4,096 names. |
+| Answering all waiting requests after a step-down | `queue_size_kib`. Unchanged, because no command commits on that node meanwhile. |
+| After lost inotify events, or an external write to the current segment | Still all segments. The acknowledgement then waits for a read of the files anyway. |
+
+A dense list of the watchers came first. It reversed the order of the notices, and two simulated scenarios that concern
+log time and relays then failed with their fixed seeds. The bitmap keeps the order.
+
+**Hash probing was the suspect for growth with the uptime,** because an erasure moves no entry back, and an overflow count
+that reaches 255 stays there. A probe replaced all entries of a `BucketArray` up to 100 times, and counted the buckets
+that the lookup of an absent key visits (mean / maximum of 20,000). No count reached 255, and the lengths level off
+at about the same value for every size, so the tables are unchanged.
+
+| Index | New | Replaced 10 times | 30 or 100 times |
+|---|---|---|---|
+| Card records, full | 1.1 / 11 | 2.0 / 30 | 2.0 / 29 |
+| Largest partition of packed holds, 80% full | 1.0 / 9 | 1.3 / 10 | 1.2 / 9 |
+| The same, full | 2.2 / 32 | 18 / 154 | 18 / 142 |
+| A partition of 90 million packed holds, full | 7.2 / 32 | 11 / 56 | 24 / 75 |
+
+## Telling the host's pauses from flatlog's
+
+`scripts/measure_long_peak.py` runs the peak for 15 minutes. Five replicas with all sizes of `init --peak-rate 300000` need
+129 GiB and 480 GiB of log, so it keeps the ring, the segment count and the packed table, and shortens the id retention
+and the segments.
+
+Steal time has a resolution of 10 ms, and a spinning thread on another CPU does not see the pause of a hot one. So perf
+samples each hot CPU every 250 µs, and missing samples show that the CPU did not run. The first version left many
+`leader_queue` stalls of 2 to 10 ms unexplained, during which all of the leader's threads polled. Over loopback, the
+sender's CPU takes the arrival time before it queues the datagram, so the generator's CPUs are now sampled too. In the next
+run, with 17 s of steal time in 17 s, pauses covered 13 of 14 slow commits, and 48% of the last one. On so noisy a host a
+pause can coincide with a stall of flatlog's own; the script is meant for a quiet one.

@@ -11,9 +11,11 @@ each again. [bounded-steps.md](../../bounded-steps.md) has the other options.
 
 **Siblings.** The expiry timer visited `max_sessions` × 40 ms / `session_timeout_ms` slots in one poll, which is 42,000
 at the largest table and a timeout of 1 s. It now shares out its visits in the same way. Each applied registration
-searched up to 16,384 bitmap words for the lowest free slot; with a second level it reads at most 258.
+searched up to 16,384 bitmap words for the lowest free slot; with a second level it reads at most 258. A client agent visited
+every connection slot for each leader notice, and for each reply while its output pool was full. It now has a bitmap of the
+watchers, which it visits in bounded steps, and compares only the connections that have unsent replies.
 
 **Cost.** Among more than 256 sessions, the first registration that needs an eviction can get `sessions_full`. The
 libraries retry it after 100 ms.
 
-**Tests.** `SessionEvictorTest.*` and `LargeSessionTableScenario.*`.
+**Tests.** `SessionEvictorTest.*`, `WatcherSetTest.*` and `LargeSessionTableScenario.*`.

@@ -99,6 +99,7 @@ ClientAgent::ClientAgent(const ReplicaView& replica, const SharedParts& shared, 
       free_slots_(arena, slots_.size()),
       ready_slots_(arena, slots_.size()),
       blocked_slots_(arena, slots_.size()),
+      watchers_(arena, slots_.size()),
       input_buffer_(arena.allocate_array<std::byte>(kMaxRequestBytes +
                                                     std::min(kMaxTransferBytes, replica.config.queue_size_bytes / 8))),
       output_buffer_(arena.allocate_array<std::byte>(kMaxTransferBytes)) {
@@ -120,7 +121,9 @@ std::size_t ClientAgent::poll(Nanoseconds now_ns) {
   work_count += read_requests(now_ns);
   const std::size_t accept_count = accept_connection(now_ns);
   next_poll_ns_.store(
-      ready_slots_.empty() && !has_read_backlog_ && accept_count == 0 ? now_ns + kIdlePollIntervalNs : 0,
+      ready_slots_.empty() && !watchers_.may_have_due_watchers() && !has_read_backlog_ && accept_count == 0
+          ? now_ns + kIdlePollIntervalNs
+          : 0,
       std::memory_order_relaxed);
   return work_count + accept_count;
 }
@@ -195,6 +198,7 @@ void ClientAgent::close_connection(Slot& slot) {
   }
   shared_.connections.close_connection(get_channel_slot_index(slot));
   if (slot.has_datagram_channel) shared_.datagram_channels->close_channel(get_channel_slot_index(slot));
+  watchers_.remove_watcher(get_index(slot));
   output_pool_.consume_bytes(slot.output, slot.output.size_bytes);
   slot = {.is_queued = slot.is_queued};
   free_slots_.push(get_index(slot));
@@ -212,13 +216,15 @@ std::size_t ClientAgent::refresh_notice(Nanoseconds now_ns) {
     const Nanoseconds delay_ns = was_serving || notice_.is_serving != 0 ? 0 : kFollowerNoticeDelayNs;
     notice_time_ns_ = std::min(notice_time_ns_, now_ns + delay_ns);
   }
-  if (now_ns < notice_time_ns_) return 0;
-  notice_time_ns_ = kNoDeadline;
-  for (Slot& slot : slots_) {
-    if (!slot.is_watching) continue;
-    slot.is_notice_due = true;
-    schedule_send(slot);
+  if (now_ns >= notice_time_ns_) {
+    notice_time_ns_ = kNoDeadline;
+    watchers_.mark_all_due();
   }
+  if (!watchers_.may_have_due_watchers()) return 0;
+  watchers_.visit_due_watchers([this](std::size_t index) {
+    slots_[index].is_notice_due = true;
+    schedule_send(slots_[index]);
+  });
   return 1;
 }
 
@@ -313,7 +319,7 @@ void ClientAgent::handle_request(Slot& slot, Bytes frame) {
     answer_request(slot, request, Status::kBusy, Reason::kSessionsFull);
   } else if (type == RequestType::kWatchLeader) {
     if (!slot.is_admitted && !slot.is_admin) excess_.record_watch(get_index(slot));
-    slot.is_watching = true;
+    watchers_.add_watcher(get_index(slot));
     slot.watch_sequence = request.sequence;
     slot.accepts_revocations = (request.frame.reserved & kAcceptsRevocationsFlag) != 0;
     answer_watch_request(slot, request);
@@ -442,7 +448,7 @@ void ClientAgent::queue_replies(Slot& slot, ReplyHeader header, Bytes payloads, 
   reply_counters_.count_reply(header, reply_count);
   const std::size_t size_bytes = reply_count * header.frame.size_bytes;
   while (slot.output.size_bytes > kMaxUnsentBytes || !output_pool_.has_room_for(size_bytes)) {
-    Slot& slowest = *std::ranges::max_element(slots_, {}, [](const Slot& other) { return other.output.size_bytes; });
+    Slot& slowest = find_slowest_slot(slot);
     // Its replies may only be waiting for their turn.
     if (send_output(slowest) || slowest.connection == nullptr) {
       if (slot.connection == nullptr) return;
@@ -464,6 +470,18 @@ void ClientAgent::queue_replies(Slot& slot, ReplyHeader header, Bytes payloads, 
   }
   output_pool_.append_bytes(slot.output, output_buffer_.first(size_bytes));
   schedule_send(slot);
+}
+
+// Any slot with output is queued, unless its notice is just being added.
+ClientAgent::Slot& ClientAgent::find_slowest_slot(Slot& replying_slot) {
+  Slot* slowest = &replying_slot;
+  for (const FixedQueue<std::uint32_t>* queue : {&ready_slots_, &blocked_slots_}) {
+    for (std::size_t offset = 0; offset < queue->size(); ++offset) {
+      Slot& slot = slots_[(*queue)[offset]];
+      if (slot.output.size_bytes > slowest->output.size_bytes) slowest = &slot;
+    }
+  }
+  return *slowest;
 }
 
 // Long results leave half of the output pool to the other replies, which cannot be refused.

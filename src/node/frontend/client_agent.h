@@ -17,6 +17,7 @@
 #include "node/frontend/output_pool.h"
 #include "node/frontend/reply_counters.h"
 #include "node/frontend/socket_wait_estimator.h"
+#include "node/frontend/watcher_set.h"
 #include "node/replica_view.h"
 #include "node/status_source.h"
 
@@ -76,7 +77,6 @@ class ClientAgent final : public Agent {
     bool is_admitted = false;  // Any other client connection gets kBusy for the requests that need a leader.
     bool is_queued = false;    // In ready_slots_ or blocked_slots_.
     bool has_datagram_channel = false;
-    bool is_watching = false;
     bool accepts_revocations = false;
     bool is_notice_due = false;  // The notice has changed since the last one in `output`.
     Sequence watch_sequence = 0;
@@ -112,6 +112,8 @@ class ClientAgent final : public Agent {
   std::size_t collect_replies();
   // `payloads` is as after a ReplyRecord.
   void queue_replies(Slot& slot, ReplyHeader header, Bytes payloads, std::size_t reply_count);
+  // Returns the slot with the most output.
+  Slot& find_slowest_slot(Slot& replying_slot);
   void queue_long_result(Slot& slot, ReplyHeader header, Bytes result);
   void schedule_send(Slot& slot);
   std::size_t send_replies(Nanoseconds now_ns);
@@ -135,6 +137,7 @@ class ClientAgent final : public Agent {
   FixedQueue<std::uint32_t> free_slots_;
   FixedQueue<std::uint32_t> ready_slots_;    // Have output.
   FixedQueue<std::uint32_t> blocked_slots_;  // Have output that the socket did not accept.
+  WatcherSet watchers_;
   MutableBytes input_buffer_;
   MutableBytes output_buffer_;
   LeaderNotice notice_;
