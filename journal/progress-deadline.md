@@ -28,7 +28,8 @@ Refusals depend on the time without a commit, and the deadline on nothing.
 ## Cost
 
 A disk that suddenly takes over 200 ms causes refusals until its first slow write ends; with few clients that limit was 500 ms. A registration whose commit always takes over 5 s never completes.
-The checks run once per heartbeat interval, and the query path lost one test.
+The checks run once per heartbeat interval, and the query path lost one test. In three alternating runs of `peak.toml` for 3 s on `emulated` storage (not durable), p50 was 128, 131 and 127 µs against
+122, 128 and 128 before. The new build had other changes too. Tests ran beside both, so their p99 of 0.3 to 3.5 ms against 0.2 to 3.0 can neither show nor exclude a cost.
 
 ## Results
 

@@ -394,7 +394,12 @@ TEST(DeletedFileTest, StatusNamesTheNodesAndARollingRestartLosesNothing) {
   TestCluster cluster({.replica_count = kReplicaCount});
   cluster.start_cluster();
   const std::uint64_t deposit_count = run_deposits(cluster, kLogWrapDepositCount);
-  std::filesystem::remove_all(cluster.get_node(1).data_directory);
+  // A running save may create a file during the removal.
+  wait_until("the removal", [&] {
+    std::error_code error;
+    std::filesystem::remove_all(cluster.get_node(1).data_directory, error);
+    return !error;
+  });
   std::filesystem::remove(cluster.get_node(2).data_directory / "metadata");
   std::filesystem::remove(cluster.get_node(3).data_directory / "segment-0001");
   wait_until("the warning", [&] {
