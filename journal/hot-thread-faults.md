@@ -37,10 +37,10 @@ anonymous pages with a reference beyond their mappings (`isolate_migratepages_bl
 | Option | Result |
 |---|---|
 | The sysctl alone | Covers everything that is locked, but it is the host's setting. Recommended. |
-| `MCL_FUTURE` | Needed for the sysctl to cover later heaps. Kept, for dedicated nodes only, since it also affects an embedding program. |
+| `MCL_FUTURE` | Needed for the sysctl to cover later heaps. Kept, for dedicated nodes that are [not embedded](bugs/operations/embedded-server-locks-later-mappings.md). |
 | Every agent and vector in the arena | Touches every class, and leaves static data and stacks. Not built. |
 | Huge pages for glibc's heaps | Its tunable is read only at `exec`, and static data remains. Not built. |
-| **Register the resident private pages as io_uring buffers** (`PagePins`) | One step for heaps, stacks and static data. Kept, for dedicated nodes without a limit of locked memory. |
+| **Register the resident private pages as io_uring buffers** (`PagePins`) | One step for heaps, stacks and static data. Kept, for the same nodes without a limit of locked memory. |
 | **Connections from a pool in the arena** (`BlockPool`) | They are created later, so no pin covers them. Kept. It grows on demand: touching the buffers of `max_connections` at the start would take 96 MiB. |
 | Private copies of the code pages | Needs writable code, which hardened hosts refuse. Not built. |
 

@@ -187,9 +187,10 @@ void run_server(const std::filesystem::path& config_path, ReplicaId id, const St
   populate_code_pages();
   populate_writable_pages();
   const ThreadRuntime runtime(config, cpu_map, layout, replica, clock, statistics);
+  // An embedding program must be able to release its later mappings, and to fork without copying its pinned heap.
+  const bool pins_memory = cpu_map.is_dedicated && is_built_in(type);
   std::optional<PagePins> page_pins;
-  if (lock_program_memory(cpu_map.is_dedicated ? LockedMappings::kCurrentAndFuture : LockedMappings::kCurrent) &&
-      cpu_map.is_dedicated) {
+  if (lock_program_memory(pins_memory ? LockedMappings::kCurrentAndFuture : LockedMappings::kCurrent) && pins_memory) {
     page_pins.emplace();
   }
   for (Nanoseconds next_host_status_ns = 0; !replica.is_ready_to_exit();) {

@@ -1,5 +1,6 @@
 // An embedder's executable for tests: `embedded_server serve --config FILE --replica ID`. The file node-ID.build beside
 // FILE stands for the binary and the host. It has the fields of a PaymentBuild, and the wall clock's error in seconds.
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -46,6 +47,9 @@ int main(int argc, char** argv) try {
   for (const StateMachineType& type : {get_ledger_type(), payments, make_counters_type(), make_pattern_type()}) {
     if (type.name == name) run_server(config_path, std::stoul(id), type);
   }
+  // The kernel refuses MADV_DONTNEED for a locked mapping.
+  void* const mapping = mmap(nullptr, 1, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (madvise(mapping, 1, MADV_DONTNEED) != 0) throw Error("run_server has locked a later mapping");
   return 0;
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';

@@ -10,6 +10,7 @@
 #include "flatlog/backup.h"
 #include "flatlog/client.h"
 #include "flatlog/subscriber.h"
+#include "os/cpu_set.h"
 #include "support/counters_state_machine.h"
 #include "support/pattern_state_machine.h"
 #include "support/payment_state_machine.h"
@@ -143,6 +144,19 @@ std::size_t query_patterns(
         << completion.token;
     return false;
   });
+}
+
+TEST(EmbeddedTest, DedicatedServerDoesNotLockLaterMappingsOfItsProgram) {
+  TestCluster cluster({.replica_count = 1, .overrides = {"thread_mode=auto"}, .state_machine = "payments"});
+  if (get_thread_affinity().size() < 12) GTEST_SKIP() << "the host has too few CPUs for dedicated threads";
+  cluster.set_key("thread_mode", R"("dedicated")");
+  std::ofstream(cluster.get_directory() / "node-1.build") << "1 1 0 0 0";
+  LocalCluster servers({cluster.get_config_path(), FLATLOG_EMBEDDED_SERVER});
+  cluster.get_nodes().format_replicas();
+  servers.start_node(1);
+  cluster.wait_for_leader();
+  servers.signal_node(1, SIGTERM);
+  EXPECT_EQ(servers.wait_for_exit(1, 120 * kSecond), 0) << servers.read_log_tail(1);
 }
 
 TEST(LongQueryTest, ResultsOfEverySizeArriveWholeAlsoAfterAFailover) {

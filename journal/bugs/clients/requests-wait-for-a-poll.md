@@ -39,6 +39,10 @@ Three alternating runs each, on one host with volatile storage:
 | With 40 | 358,000, 354,000, 372,000 | 367,000, 437,000, 434,000 |
 | With 256 | 1,091,000, 976,000, 977,000 | 1,110,000, 1,112,000, 969,000 |
 
+An independent model tester measured a cost that this table omits. A C++ program that submits bursts without `defers_send` now makes a system call for each
+request, also beyond the congestion window. Against 0.4.0, in three alternating runs on compact nodes, bursts of 64 fell from 102,000 to 122,000/s to 77,000 to 80,000/s, and 200
+commands in flight from 179,000 to 245,000/s to 115,000 to 143,000/s. With an occasional 2,000-byte command and `defers_send`, 24 in flight rose from 54,000 to 61,000/s to 74,000 to 88,000/s.
+
 **A failed attempt.** The generator flushes after every 16 requests of a backlog, and a flush now ends the packing. Polling there instead raised its lag at
 3,000,000/s from 4.8 to 12 ms at p99, and omitting the call gained nothing, so it still flushes. At 1,200,000/s, p99 was then 2.7 and 3.5 ms, against
 1.9, 2.1 and 13.6 before. Those runs had 1.5 to 5 s of stolen time, so a cost of about 0.6 ms there is possible and not shown.
