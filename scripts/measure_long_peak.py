@@ -194,7 +194,7 @@ def print_stalls(stalls: list[Stall], config: Config, load_start_s: float) -> No
               *(f"{name}_stopped_us={time_s * 1e6:.0f}" for name, time_s in stopped_s.items()))
         for cpu in [] if is_explained else sorted(stall.samples):
             print("   ", stall.describe_cpu(cpu))
-    print(f"slow_commit_count={len(stalls)} unexplained_count={unexplained_count}")
+    print(f"slow_commit_count={len(stalls)} unexplained_count={unexplained_count}", flush=True)
 
 
 def print_report(report: dict[str, Any]) -> None:
@@ -234,9 +234,9 @@ def run_benchmark(options: argparse.Namespace, directory: Path, stack: ExitStack
     for process in (archiver, perf):
         process.terminate()
         process.wait()
-    print_progress(bench.stderr)
     load_samples(stalls, directory / "samples")
     print_stalls(stalls, config, load_start_s)
+    print_progress(bench.stderr)  # The verification can take as long as the load.
     if bench.wait() != 0:
         raise SystemExit(f"the benchmark failed; see {options.output_directory}")
     print_report(json.loads(report_path.read_text()))

@@ -263,7 +263,16 @@ Nanoseconds Workload::get_duration_ns() const {
 }
 
 std::size_t Workload::count_sessions() const {
-  return connection_count + (kStormSessionCount * std::ranges::count(faults, FaultKind::kSessionStorm, &Fault::kind));
+  constexpr Nanoseconds kMaxStormNs = 60 * kSecond;  // run_session_storm fails after half of it.
+  std::ptrdiff_t max_storm_count = 0;
+  for (const Fault& first : faults) {
+    const auto is_concurrent_storm = [&](const Fault& fault) {
+      return fault.kind == FaultKind::kSessionStorm && fault.start_ns >= first.start_ns &&
+             fault.start_ns < first.start_ns + kMaxStormNs;
+    };
+    max_storm_count = std::max(max_storm_count, std::ranges::count_if(faults, is_concurrent_storm));
+  }
+  return connection_count + (kStormSessionCount * max_storm_count);
 }
 
 double Workload::get_peak_rate() const { return std::ranges::max_element(phases, {}, &Phase::rate)->rate; }

@@ -109,7 +109,7 @@ struct Workload {
   [[nodiscard]] double get_peak_rate() const;
   // Returns the requests of warmup and all phases.
   [[nodiscard]] double count_requests() const;
-  // Returns connection_count plus the sessions of all session_storm faults.
+  // Returns connection_count plus the sessions of the session_storm faults that can be active at once.
   [[nodiscard]] std::size_t count_sessions() const;
   // Returns the holds per second of the phase that creates the most.
   [[nodiscard]] double get_peak_hold_rate() const;

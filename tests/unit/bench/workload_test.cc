@@ -44,6 +44,15 @@ void expect_refusal(std::string_view old_text, std::string_view new_text, const 
               ThrowsMessage<Error>(HasSubstr("w.toml: " + message)));
 }
 
+TEST(WorkloadTest, CountsOnlyTheSessionsOfStormsThatCanOverlap) {
+  Workload workload = parse_workload(kWorkload, "w.toml");
+  EXPECT_EQ(workload.count_sessions(), 20);
+  Fault storm;
+  storm.kind = FaultKind::kSessionStorm;
+  for (; storm.start_ns < 900 * kSecond; storm.start_ns += 20 * kSecond) workload.faults.push_back(storm);
+  EXPECT_EQ(workload.count_sessions(), 20 + (3 * kStormSessionCount));
+}
+
 TEST(WorkloadTest, ReadsValuesAndDefaults) {
   const Workload workload = parse_workload(kWorkload, "w.toml");
   EXPECT_EQ(workload.connection_count, 20);
