@@ -16,6 +16,7 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 - [Command runs, and the cost of the serial step](command-runs.md)
 - [The executor thread](executor-thread.md)
 - [The order in which the sequencer reads its queues](request-queues.md)
+- [One control for every queue](standing-queues.md)
 - [Admission by measured delay](overload.md)
 - [Connection setup and closing](connection-setup.md)
 - [Balancing connections among client agents](connection-balancing.md)

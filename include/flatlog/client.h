@@ -46,6 +46,8 @@ struct SessionOptions {
   // Choose the session's peak rate times the longest failover. 1 to kMaxWindowSize.
   std::uint32_t window_size = 256;
   bool registers_on_open = true;  // False: register at the first command. Queries need no registration.
+  // True: only the window limits the unfinished requests, however long they wait. The leader may still refuse them.
+  bool waits_in_overload = false;
 };
 
 // Names a session within its event loop. It stays the same when an expired session is registered again.
@@ -69,7 +71,7 @@ struct RequestOptions {
 
 struct SubmitResult {
   // kOk: exactly one Completion follows. Otherwise none does, and nothing was sent: kBusy with
-  // kWindowFull or kQueueFull (the pool, or an overloaded leader), or kInvalidRequest with kCommandTooLarge.
+  // kWindowFull or kQueueFull (the pool, or an overload), or kInvalidRequest with kCommandTooLarge.
   // Once the leader is lost, and until another serves, kQueueFull has the status kNotLeader.
   Status status = Status::kOk;
   Reason reason = Reason::kNone;

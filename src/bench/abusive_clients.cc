@@ -13,7 +13,7 @@ namespace flatlog::bench {
 
 void flood_leader(Client& client, const StopCondition& is_finished) {
   const std::unique_ptr<EventLoop> loop = client.create_event_loop({.max_requests = kMaxWindowSize});
-  const SessionHandle session = loop->open_session({.window_size = kMaxWindowSize});
+  const SessionHandle session = loop->open_session({.window_size = kMaxWindowSize, .waits_in_overload = true});
   std::array<std::byte, ledger::kMaxRequestBytes> command{};
   ledger::encode_request(ledger::make_settle({.high = ~std::uint64_t{0}}, 0, 0),
                          command);  // Declined: the hold is unknown.

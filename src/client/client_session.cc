@@ -51,22 +51,56 @@ SubmitResult ClientSession::queue_request(RequestType type, Bytes payload, const
   const bool is_query = type == RequestType::kQuery;
   RequestWindow& window = get_window(is_query);
   if (payload.size() > kMaxCommandBytes) return {Status::kInvalidRequest, Reason::kCommandTooLarge};
-  if (window.is_full()) return {Status::kBusy, Reason::kWindowFull};
-  if (!context_.throttle.try_admit_request(throttle_state_, is_query, context_.now_ns)) {
-    return {Status::kBusy, Reason::kQueueFull};
-  }
+  if (window.is_full()) return refuse_overflow(Reason::kWindowFull);
+  if (!is_within_limit(is_query)) return {Status::kBusy, Reason::kQueueFull};
   Request* request = context_.pool.allocate_request(payload);
-  if (request == nullptr) return {Status::kBusy, Reason::kQueueFull};
+  if (request == nullptr) return refuse_overflow(Reason::kQueueFull);
 
   const Sequence sequence = window.insert_request(*request);
   request->session = this;
   request->submit_number = ++submit_count_;
+  request->submit_time_ns = context_.now_ns;
+  ++unfinished_count_;
   request->completion = {
       .token = options.token, .status = Status::kNotLeader, .is_query = is_query, .sequence = sequence};
   requests_.push_back(*request);
   if (first_unsent_ == nullptr) first_unsent_ = request;
   context_.request_timers.schedule_no_later_than(*request, compute_deadline(context_.now_ns, options.timeout_ns));
   return {.sequence = sequence};
+}
+
+bool ClientSession::is_within_limit(bool is_query) {
+  return options_.waits_in_overload || limiter_.try_admit_request(unfinished_count_, is_query, context_.now_ns);
+}
+
+SubmitResult ClientSession::refuse_overflow(Reason reason) {
+  limiter_.record_overflow(unfinished_count_, context_.now_ns);
+  return {Status::kBusy, reason};
+}
+
+// The time for which a reply waits for the application's poll is no queue.
+void ClientSession::record_load(const Request& request, const ReplyHeader& header, Nanoseconds arrival_time_ns) {
+  if (options_.waits_in_overload) return;
+  limiter_.record_reply(header.queue_target);
+  if (header.status == Status::kOk) {
+    const Nanoseconds end_ns = arrival_time_ns > request.submit_time_ns ? arrival_time_ns : context_.now_ns;
+    const Nanoseconds delay_ns = end_ns - request.submit_time_ns;
+    const Nanoseconds leader_delay_ns = header.commit_delay_ns != 0 ? header.commit_delay_ns : header.send_delay_ns;
+    limiter_.record_completion(delay_ns, leader_delay_ns, unfinished_count_ - 1, context_.now_ns);
+    // If the leader has taken most of the time, the retransmission was needless.
+    if (request.completion.attempt_count > 1 && 2 * leader_delay_ns < delay_ns) {
+      limiter_.record_overflow(unfinished_count_ - 1, context_.now_ns);
+    }
+  } else if (header.reason == Reason::kQueueFull) {
+    limiter_.record_refusal(unfinished_count_ - 1, context_.now_ns);
+  }
+}
+
+// Without a leader, the window holds the requests of a failover. Only a timer may check, because a poll reads the
+// replies before it runs the timers.
+void ClientSession::check_progress() {
+  if (requests_.is_empty() || !context_.tracker.get_leader()) return;
+  schedule_timer(limiter_.check_progress(requests_.get_first()->submit_time_ns, context_.now_ns));
 }
 
 bool ClientSession::queue_duplicate(Sequence sequence) {
@@ -238,7 +272,7 @@ ClientSession::TransportKind ClientSession::select_transport(const Request& requ
     return TransportKind::kConnection;
   }
   const std::uint64_t later_count = submit_count_ - request.submit_number;
-  const bool is_slow = context_.throttle.get_interval_ns(context_.now_ns) > kMaxBulkIntervalNs;
+  const bool is_slow = limiter_.get_request_interval_ns() > kMaxBulkIntervalNs;
   const bool may_wait = mode == SendMode::kPaced || is_slow;
   if (uses_connection && connection_attempt_count_ > 0) {
     if (needs_connection_ || (!is_slow && connection_attempt_count_ + later_count >= kMinConnectionRequestCount)) {
@@ -316,6 +350,7 @@ bool ClientSession::append_control_request() {
     if (!payload) return false;
     store_struct(*payload, RegisterRequest{options_.window_size});
     probe_count_ = 0;
+    registration_time_ns_ = context_.now_ns;
     schedule_timer(compute_deadline(context_.now_ns, context_.options.retransmission_timeout_ns / 2));
   } else {
     const RequestType type = closes ? RequestType::kCloseSession : RequestType::kKeepAlive;
@@ -434,7 +469,6 @@ bool ClientSession::handle_reply(ReplyHeader header, Bytes payload, Nanoseconds 
   switch (static_cast<RequestType>(header.frame.type)) {
     case RequestType::kCommand:
     case RequestType::kQuery:
-      context_.throttle.record_reply(header.request_interval, context_.now_ns);
       handle_request_reply(header, payload, arrival_time_ns);
       return true;
     case RequestType::kOpenDatagramChannel:
@@ -493,6 +527,7 @@ void ClientSession::handle_request_reply(const ReplyHeader& header, Bytes payloa
       return;
     }
   }
+  if (request->completion.status != Status::kOk) record_load(*request, header, arrival_time_ns);
   record_reply(*request, header, payload);
   request->completion.arrival_time_ns = arrival_time_ns;
   if (--request->attempts.unanswered_count == 0) retry_or_finish(*request);
@@ -507,6 +542,7 @@ bool ClientSession::handle_registration_reply(const ReplyHeader& header, Bytes p
     const auto result = load_struct<RegisterResult>(payload);
     if (result.session_id == 0) return false;
     session_id_ = result.session_id;
+    limiter_.record_registration(context_.now_ns - registration_time_ns_);
     keep_alive_interval_ns_ = std::clamp(result.timeout_ns / 4, kMillisecond, 3600 * kSecond);
     postpone_control_request(keep_alive_interval_ns_);
     return true;
@@ -576,6 +612,7 @@ void ClientSession::finish_request(Request& request) {
   get_window(completion.is_query).remove_request(completion.sequence);
   context_.request_timers.cancel_timer(request);
   request.unlink();
+  --unfinished_count_;
   context_.finished_requests.push_back(request);
 }
 
@@ -600,6 +637,7 @@ void ClientSession::handle_request_timeout(Request& request) {
 void ClientSession::handle_timer() {
   if (context_.now_ns >= transport_.get_silence_deadline()) abandon_connection();
   probe_during_registration();
+  check_progress();
   if (context_.now_ns < standby_channel_time_ns_) {
     schedule_timer(standby_channel_time_ns_);
   } else if (datagrams_.is_ready() && is_open()) {

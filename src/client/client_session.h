@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/concurrency_limiter.h"
 #include "client/datagram_channel.h"
 #include "client/loop_context.h"
 #include "client/session_transport.h"
@@ -22,6 +23,7 @@ class ClientSession : public ListNode, public TimerNode {
     return std::min(commands_.count_free_slots(), queries_.count_free_slots());
   }
   [[nodiscard]] bool is_session_table_full() const { return is_session_table_full_; }
+  [[nodiscard]] bool is_overloaded() const { return limiter_.is_queue_standing() || limiter_.is_limiting(); }
 
   // These four take effect at the next send_requests. `type` is kCommand or kQuery.
   SubmitResult queue_request(RequestType type, Bytes payload, const RequestOptions& options);
@@ -69,6 +71,10 @@ class ClientSession : public ListNode, public TimerNode {
   bool delay_partial_packet(Request& first);
   bool append_channel_request();
   void probe_during_registration();
+  [[nodiscard]] bool is_within_limit(bool is_query);
+  SubmitResult refuse_overflow(Reason reason);
+  void record_load(const Request& request, const ReplyHeader& header, Nanoseconds arrival_time_ns);
+  void check_progress();
   std::optional<MutableBytes> append_session_request(RequestType type, std::size_t payload_size_bytes);
   [[nodiscard]] TransportKind select_transport(const Request& request, SendMode mode) const;
   [[nodiscard]] bool can_repeat_in_datagrams() const;
@@ -108,8 +114,9 @@ class ClientSession : public ListNode, public TimerNode {
   // Registration, keep-alives and closing use one request at a time.
   bool is_control_request_pending_ = false;
   bool is_probe_pending_ = false;
-  int probe_count_ = 0;              // Since the registration was sent.
-  Nanoseconds control_time_ns_ = 0;  // When a registration or keep-alive is due.
+  int probe_count_ = 0;                   // Since the registration was sent.
+  Nanoseconds control_time_ns_ = 0;       // When a registration or keep-alive is due.
+  Nanoseconds registration_time_ns_ = 0;  // When the latest one was sent.
   Nanoseconds keep_alive_interval_ns_ = 0;
   Nanoseconds close_deadline_ns_ = kNoDeadline;
 
@@ -130,7 +137,8 @@ class ClientSession : public ListNode, public TimerNode {
   std::size_t long_query_credit_ = 0;
   std::size_t max_reply_bytes_ = sizeof(ReplyHeader) + kMaxResultBytes;  // Raised by the first such query.
   std::uint64_t submit_count_ = 0;
-  RequestThrottle::SessionState throttle_state_;
+  std::size_t unfinished_count_ = 0;
+  ConcurrencyLimiter limiter_;
   // After a retryable refusal, sending waits for the other replies, so that all retries keep their order.
   bool is_draining_ = false;
   Nanoseconds resume_time_ns_ = 0;  // After a kBusy that must be retried.

@@ -4,6 +4,8 @@
 #include <bit>
 #include <cstring>
 
+#include "client/client_session.h"
+
 namespace flatlog {
 namespace {
 
@@ -78,7 +80,7 @@ void DatagramChannel::close_channel() {
 Nanoseconds DatagramChannel::get_batch_end_ns() const {
   if (queue_delay_ns_ <= kMinBatchQueueDelayNs || !is_awaiting_replies()) return 0;
   // It shares the datagram of queued packets. An overloaded leader keeps its queue short, and the wait would double it.
-  if (accepts_bundles_ && (context_.datagrams.has_queued_packets() || context_.throttle.is_active(context_.now_ns))) {
+  if (accepts_bundles_ && (context_.datagrams.has_queued_packets() || session_.is_overloaded())) {
     return 0;
   }
   return send_time_ns_ + kBatchIntervalFactor * (queue_delay_ns_ - kMinBatchQueueDelayNs);
@@ -193,8 +195,7 @@ void DatagramChannel::finish_attempt(Attempt& attempt) {
 
 // At the maximum, the second timeout ends the channel when a silent connection would be replaced.
 Nanoseconds DatagramChannel::get_base_timeout_ns() const {
-  const Nanoseconds min_timeout_ns =
-      is_awaiting_new_leader_ || context_.throttle.is_active(context_.now_ns) ? kMinOverloadTimeoutNs : 0;
+  const Nanoseconds min_timeout_ns = is_awaiting_new_leader_ || session_.is_overloaded() ? kMinOverloadTimeoutNs : 0;
   return std::min(std::max(context_.datagrams.get_retransmission_timeout_ns(), min_timeout_ns),
                   context_.options.retransmission_timeout_ns / 3 + 1);
 }

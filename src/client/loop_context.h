@@ -6,7 +6,6 @@
 #include "client/datagram_endpoint.h"
 #include "client/leader_tracker.h"
 #include "client/request_pool.h"
-#include "client/request_throttle.h"
 #include "client/session_dialer.h"
 #include "client/watch_loans.h"
 
@@ -55,7 +54,6 @@ struct LoopContext {
   SessionDialer dialer;
   DatagramEndpoint datagrams;
   RequestPool pool;
-  RequestThrottle throttle;
   IntrusiveList<Request> finished_requests;
   IntrusiveList<PacedSession> paced_sessions;  // Includes every session in which pacing delays a request.
   TimerHeap<Request> request_timers;

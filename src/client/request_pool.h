@@ -29,6 +29,7 @@ struct AttemptState {
 struct Request : ListNode, TimerNode {
   ClientSession* session = nullptr;
   std::uint64_t submit_number = 0;  // Orders the session's commands and queries together.
+  Nanoseconds submit_time_ns = 0;
   std::size_t first_block = 0;
   std::size_t payload_size_bytes = 0;
   AttemptState attempts;

@@ -80,11 +80,9 @@ struct ClientChannel {
   RecordQueue replies;
 };
 
-// The value of ReplyHeader::request_interval. The sequencer writes it, and the agents that send replies read it.
-struct alignas(kCacheLineBytes) SharedRequestInterval {
+// The value of ReplyHeader::queue_target. The sequencer writes it, and the agents that send replies read it.
+struct alignas(kCacheLineBytes) SharedQueueTarget {
   std::atomic<std::uint16_t> code = 0;
-  // Set by a client agent that has no room for a request, and cleared by the sequencer.
-  alignas(kCacheLineBytes) std::atomic<bool> has_agent_overflow = false;
 };
 
 class ConnectionTable;
@@ -96,7 +94,7 @@ struct ClientQueues {
   std::vector<RecordQueue*> requests;  // Of the channels and of the datagram workers.
   ConnectionTable& connections;
   SharedReplyQueue& datagram_replies;
-  SharedRequestInterval& request_interval;
+  SharedQueueTarget& queue_target;
   Counter& repeat_count;               // Further copies of datagram requests.
   std::size_t channel_slot_count = 0;  // Of the DatagramChannelTable.
 };

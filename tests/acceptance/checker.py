@@ -36,7 +36,6 @@ VALID_STREAM_REASONS = range(8)
 REFUSALS = set(Status) - {Status.OK, Status.OUTCOME_UNKNOWN}
 # The difference between log time and a wall clock at which a replica warns, and the largest rate correction.
 MAX_LOG_TIME_DRIFT_NS = 5_000_000_000
-MAX_REQUEST_INTERVAL_NS = 100_000_000
 MAX_LOG_TIME_SLEW = 0.0005
 ARCHIVE_HEADER = struct.Struct("<112xQ16x")  # synced_size_bytes.
 
@@ -144,13 +143,13 @@ class Checker:
                 self.acknowledged.append((call, call.reply))
 
     def check_library_refusals(self) -> Violations:
-        """The library's limits end at most two request intervals after all of the session's requests are finished."""
+        """The library's limits end when all of the session's requests are finished."""
         last_completion_time_ns = 0
         for call in self.history.library_calls:
             if not is_refused_by_library(call):
                 last_completion_time_ns = max(last_completion_time_ns, call.reply_time_ns)
-            elif call.send_time_ns > last_completion_time_ns + 2 * MAX_REQUEST_INTERVAL_NS:
-                yield "refused_while_idle", f"{describe_attempt(call)} was refused although its session had been idle"
+            elif call.send_time_ns > last_completion_time_ns:
+                yield "refused_while_idle", f"{describe_attempt(call)} was refused with no unfinished request"
 
     def check_archive(self) -> Violations:
         """The archive equals the log, except for ranges whose first index names a .gap file."""

@@ -1,4 +1,4 @@
-// A queueing model of gateways and a leader, around the real RequestThrottle and OverloadController. It reaches
+// A queueing model of gateways and a leader, around the real ConcurrencyLimiter and OverloadController. It reaches
 // rates and connection counts for which the cluster simulator would take minutes.
 #pragma once
 
@@ -8,7 +8,7 @@
 #include <random>
 #include <vector>
 
-#include "client/request_throttle.h"
+#include "client/concurrency_limiter.h"
 #include "node/sequencer/overload_controller.h"
 
 namespace flatlog {
@@ -19,16 +19,20 @@ class OverloadModel {
   struct Conditions {
     double offered_rate = 30'000;
     double query_fraction = 0;
-    double bulk_rate = 0;         // Offered by gateway 0 in addition.
-    double light_rate = 0;        // Offered by one more gateway, at random times.
-    double input_capacity = 1e6;  // Of the workers, for which a refusal costs as much as a commit.
+    double bulk_rate = 0;           // Offered by gateway 0 in addition.
+    double light_rate = 0;          // Offered by one more gateway, at random times.
+    double network_capacity = 1e7;  // In front of the leader, which cannot see that queue.
+    double input_capacity = 1e6;    // Of the workers, for which a refusal costs as much as a commit.
     double commit_capacity = 1e6;
+    double query_capacity = 1e6;
     Nanoseconds write_duration_ns = 0;  // Of each group commit.
     Nanoseconds round_trip_ns = 100 * kMicrosecond;
+    Nanoseconds reply_delay_ns = 0;  // From the leader to a gateway.
     // Added to a write's duration for each square root of its entry count, up to 500, as on a shared disk.
     Nanoseconds write_growth_ns = 0;
-    double max_unanswered_count = INFINITY;  // The sum of the gateways' windows, which limits offered_rate.
-    bool follows_interval = true;
+    std::size_t window_size = SIZE_MAX;  // Of each gateway.
+    bool fills_windows = false;          // Each gateway submits whenever its window has room, and at no other time.
+    bool has_limiters = true;
     bool is_leader_paused = false;
     bool is_disk_paused = false;
     bool are_gateways_paused = false;
@@ -54,17 +58,22 @@ class OverloadModel {
   };
 
   explicit OverloadModel(std::size_t gateway_count)
-      : controller_(arena_, gateway_count + 1), gateways_(gateway_count + 1) {
-    controller_.restart(now_ns_, 0, 0);
-  }
+      : controller_(arena_, gateway_count + 1), gateways_(gateway_count + 1) {}
 
   Result run_for(Nanoseconds duration_ns) {
     result_ = {};
     latencies_ns_.clear();
     for (const Nanoseconds end_ns = now_ns_ + duration_ns; now_ns_ < end_ns; now_ns_ += kStepNs) {
       submit_requests();
+      serve_queue(network_, conditions.network_capacity, [this](Request request) {
+        request.arrival_time_ns = now_ns_;
+        input_.requests.push_back(request);
+      });
       if (!conditions.is_disk_paused) write_entries();
       if (!conditions.is_leader_paused) run_leader();
+      for (; !replies_.empty() && replies_.front().time_ns <= now_ns_; replies_.pop_front()) {
+        receive_reply(replies_.front());
+      }
     }
     result_.goodput = static_cast<double>(latencies_ns_.size()) * kSecond / static_cast<double>(duration_ns);
     if (latencies_ns_.empty()) return result_;
@@ -84,24 +93,42 @@ class OverloadModel {
   static constexpr double kStepSeconds = static_cast<double>(kStepNs) / kSecond;
 
   struct Gateway {
-    RequestThrottle throttle;
-    RequestThrottle::SessionState session;
+    ConcurrencyLimiter limiter;
+    std::size_t unfinished_count = 0;
   };
 
   struct Request {
     std::size_t gateway_index = 0;
     Counts* counts = nullptr;
     Nanoseconds submit_time_ns = 0;
-    Nanoseconds commit_time_ns = 0;
+    Nanoseconds arrival_time_ns = 0;  // At the leader.
+    Nanoseconds time_ns = 0;          // Of its commit, then of its reply's arrival.
+    std::uint16_t queue_target = 0;
+    bool is_refused = false;
+  };
+
+  struct Queue {
+    std::deque<Request> requests;
+    double credit = 0;
   };
 
   double draw_fraction() { return static_cast<double>(random_()) / std::minstd_rand::max(); }
 
+  template <typename Handler>
+  static void serve_queue(Queue& queue, double capacity, Handler handle_request) {
+    queue.credit = std::min(queue.credit, 1.0) + capacity * kStepSeconds;
+    for (; queue.credit >= 1 && !queue.requests.empty(); --queue.credit, queue.requests.pop_front()) {
+      handle_request(queue.requests.front());
+    }
+  }
+
   // The gateways' rates follow Zipf's law with an exponent of 0.5.
   void submit_requests() {
+    for (std::size_t index = 0; conditions.fills_windows && index < gateways_.size(); ++index) {
+      while (gateways_[index].unfinished_count < conditions.window_size && submit_request(index, result_.bulk)) {
+      }
+    }
     due_count_ += 2 * draw_fraction() * conditions.offered_rate * kStepSeconds;
-    due_count_ =
-        std::min(due_count_, conditions.max_unanswered_count - static_cast<double>(input_.size() + count_in_flight()));
     for (; due_count_ >= 1 && !conditions.are_gateways_paused; --due_count_) {
       const double fraction = draw_fraction();
       submit_request(
@@ -116,14 +143,19 @@ class OverloadModel {
     }
   }
 
-  void submit_request(std::size_t gateway_index, Counts& counts) {
+  bool submit_request(std::size_t gateway_index, Counts& counts) {
     ++counts.offered_count;
-    Gateway& gateway = gateways_[gateway_index];
-    if (gateway.throttle.try_admit_request(gateway.session, &counts == &result_.queries, now_ns_)) {
-      input_.push_back({gateway_index, &counts, now_ns_});
-    } else {
-      ++counts.refused_count;
+    auto& [limiter, unfinished_count] = gateways_[gateway_index];
+    if (unfinished_count >= conditions.window_size) {
+      limiter.record_overflow(unfinished_count, now_ns_);
+    } else if (!conditions.has_limiters ||
+               limiter.try_admit_request(unfinished_count, &counts == &result_.queries, now_ns_)) {
+      ++unfinished_count;
+      network_.requests.push_back({gateway_index, &counts, now_ns_});
+      return true;
     }
+    ++counts.refused_count;
+    return false;
   }
 
   void write_entries() {
@@ -135,43 +167,54 @@ class OverloadModel {
     write_credit_ =
         std::min(write_credit_, 1.0) + conditions.commit_capacity * static_cast<double>(duration_ns) / kSecond;
     for (; write_credit_ >= 1 && !unwritten_.empty(); --write_credit_, unwritten_.pop_front()) {
-      written_.emplace_back(unwritten_.front()).commit_time_ns = write_end_ns_ + conditions.round_trip_ns;
+      written_.emplace_back(unwritten_.front()).time_ns = write_end_ns_ + conditions.round_trip_ns;
     }
   }
 
   void run_leader() {
-    input_credit_ = std::min(input_credit_, 1.0) + conditions.input_capacity * kStepSeconds;
-    for (; input_credit_ >= 1 && !input_.empty(); --input_credit_, input_.pop_front()) admit_request(input_.front());
-    controller_.record_cycle(now_ns_, applied_index_ + count_in_flight(), applied_index_);
-    for (; !written_.empty() && written_.front().commit_time_ns <= now_ns_; written_.pop_front()) {
-      ++applied_index_;
-      latencies_ns_.push_back(now_ns_ - written_.front().submit_time_ns);
+    serve_queue(input_, conditions.input_capacity, [this](const Request& request) { admit_request(request); });
+    controller_.record_cycle(now_ns_, commands_, queries_);
+    for (; !written_.empty() && written_.front().time_ns <= now_ns_; written_.pop_front()) {
+      ++commands_.served_count;
       send_reply(written_.front());
     }
+    serve_queue(deferred_queries_, conditions.query_capacity, [this](const Request& request) {
+      ++queries_.served_count;
+      send_reply(request);
+    });
   }
 
-  void admit_request(const Request& request) {
-    const OverloadController::Request load{request.gateway_index, now_ns_ - request.submit_time_ns,
-                                           request.counts == &result_.queries};
+  void admit_request(Request request) {
+    const OverloadController::Request load{request.gateway_index, now_ns_ - request.arrival_time_ns,
+                                           request.counts == &result_.queries, true};
+    QueueProgress& progress = load.is_query ? queries_ : commands_;
     controller_.record_request(load, now_ns_);
-    if (!controller_.try_admit_request(load, count_in_flight(), now_ns_)) {
+    request.is_refused = !controller_.try_admit_request(load, progress.get_backlog_count(), now_ns_);
+    if (request.is_refused) return send_reply(request);
+    ++progress.admitted_count;
+    (load.is_query ? deferred_queries_.requests : unwritten_).push_back(request);
+  }
+
+  void send_reply(Request request) {
+    request.time_ns = now_ns_ + conditions.reply_delay_ns;
+    request.queue_target = controller_.get_queue_target();
+    replies_.push_back(request);
+  }
+
+  void receive_reply(const Request& request) {
+    auto& [limiter, unfinished_count] = gateways_[request.gateway_index];
+    --unfinished_count;
+    limiter.record_reply(request.queue_target);
+    if (request.is_refused) {
       ++request.counts->refused_count;
       ++result_.leader_refusal_count;
-    } else if (load.is_query) {
-      latencies_ns_.push_back(load.input_delay_ns);
-    } else {
-      return unwritten_.push_back(request);
+      return limiter.record_refusal(unfinished_count, now_ns_);
     }
-    send_reply(request);
+    latencies_ns_.push_back(now_ns_ - request.submit_time_ns);
+    limiter.record_completion(latencies_ns_.back(),
+                              request.time_ns - conditions.reply_delay_ns - request.arrival_time_ns, unfinished_count,
+                              now_ns_);
   }
-
-  void send_reply(const Request& request) {
-    if (!conditions.follows_interval) return;
-    gateways_[request.gateway_index].throttle.record_reply(
-        encode_request_interval(controller_.get_request_interval_ns()), now_ns_);
-  }
-
-  [[nodiscard]] Index count_in_flight() const { return unwritten_.size() + written_.size(); }
 
   Arena arena_{kGibibyte};
   OverloadController controller_;
@@ -180,13 +223,16 @@ class OverloadModel {
   Nanoseconds now_ns_ = kSecond;
   double due_count_ = 0;
   double due_bulk_count_ = 0;
-  double input_credit_ = 0;
   double write_credit_ = 0;
   Nanoseconds write_end_ns_ = 0;
-  std::deque<Request> input_;
+  Queue network_;
+  Queue input_;
+  Queue deferred_queries_;
   std::deque<Request> unwritten_;
   std::deque<Request> written_;
-  Index applied_index_ = 0;
+  std::deque<Request> replies_;
+  QueueProgress commands_;
+  QueueProgress queries_;
   Result result_;
   std::vector<Nanoseconds> latencies_ns_;
 };

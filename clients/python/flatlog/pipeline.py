@@ -15,9 +15,7 @@ from .errors import FlatlogError
 from .protocol import MAX_PAYLOAD_BYTES, Reason, Status
 
 _POLL_CAPACITY = 256
-_THROTTLED_WAIT_S = 0.001
 _REASONS = {reason.value: reason for reason in Reason}
-_THROTTLED = Completion(Status.BUSY, reason=Reason.QUEUE_FULL)
 
 
 class Batch(NamedTuple):
@@ -86,10 +84,6 @@ class Pipeline:
                 if reason < 0:
                     raise FlatlogError(native.decode_text(self._describe_cluster().message))
                 submitted_count += self._accepted_count.value
-                if submitted_count == finished_count:  # With an empty window, only an overloaded leader is the cause.
-                    completions[submitted_count] = _THROTTLED
-                    submitted_count = finished_count = finished_count + 1
-                    wait_s, deadline_s = _THROTTLED_WAIT_S, time.monotonic() + timeout_s
             # After the submit, so that the cluster commits the next requests meanwhile.
             self._decode_completions(polled_count, completions)
             if finished_count == request_count:

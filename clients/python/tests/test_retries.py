@@ -194,7 +194,7 @@ def test_timeout_restarts_whenever_a_request_finishes():
         assert {completion.status for completion in client.execute_commands([b"b"] * 30, timeout_s=2)} == {OK}
 
 
-def test_requests_above_the_limit_of_an_overloaded_leader_are_refused_without_a_send():
+def test_batch_waits_for_an_overloaded_leader():
     leader = ScriptedLeader(OK)
 
     def answer_as_overloaded(frame):
@@ -202,15 +202,13 @@ def test_requests_above_the_limit_of_an_overloaded_leader_are_refused_without_a_
         if request.type != RequestType.COMMAND:
             return leader(frame)
         leader(frame)
-        return build_reply(request, payload=request.payload, request_interval=2**16 - 1)
+        return build_reply(request, payload=request.payload, queue_target=1)
 
     commands = [bytes([number]) for number in range(200)]
-    with serve_node(answer_as_overloaded) as node, Client(make_config(node), window_size=1) as client:
+    with serve_node(answer_as_overloaded) as node, Client(make_config(node), window_size=16) as client:
         completions = client.execute_commands(commands)
-    assert {(completion.status, completion.reason) for completion in completions} == {
-        (OK, Reason.NONE), (BUSY, Reason.QUEUE_FULL)}
-    applied_commands = [command for command, completion in zip(commands, completions) if completion.result == command]
-    assert [request.payload for request in leader.attempts] == applied_commands
+    assert [completion.result for completion in completions] == commands
+    assert [request.payload for request in leader.attempts] == commands
 
 
 def test_redirect_leaves_no_outcome_unknown():

@@ -131,6 +131,7 @@ bool ReplyRouter::defer_query(const Requester& requester, Bytes query, std::uint
   }
   if (!queries_.push_record(DeferredQuery{round, index, raft_.get_log_time_ns(), requester}, query)) return false;
   queries_.publish_records();
+  ++query_progress_.admitted_count;
   if (channel != nullptr) channel->max_deferred_number = std::max(channel->max_deferred_number, number);
   return true;
 }
@@ -167,6 +168,7 @@ void ReplyRouter::refuse_first_query(Reason reason) {
 void ReplyRouter::pop_query(const Requester& requester) {
   awaited_time_ns_ = 0;
   queries_.pop_record();
+  ++query_progress_.served_count;
   if (!requester.is_datagram()) return;
   ChannelQueries& channel = get_channel_queries(requester);
   if (channel.channel_id != requester.connection_token) return;

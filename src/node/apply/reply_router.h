@@ -12,6 +12,7 @@
 #include "node/channels.h"
 #include "node/frontend/long_result_pool.h"
 #include "node/frontend/shared_reply_queue.h"
+#include "node/queue_progress.h"
 #include "node/stalls/commit_meter.h"
 #include "raft/raft.h"
 #include "session/replicated_state.h"
@@ -73,6 +74,7 @@ class ReplyRouter {
   // whatever the cause, and the queries that wait for an overdue commit and would delay all later ones.
   void abort_overdue_requests(Nanoseconds now_ns, Index commit_index);
 
+  [[nodiscard]] QueueProgress get_query_progress() const { return query_progress_; }
   [[nodiscard]] const LatencyCounters& get_commit_latency() const { return commit_latency_; }
   [[nodiscard]] CommitMeter& get_commit_meter() { return commit_meter_; }
 
@@ -120,6 +122,7 @@ class ReplyRouter {
   const Nanoseconds session_timeout_ns_;
   FixedQueue<Deferred> deferred_;
   RecordQueue queries_;
+  QueueProgress query_progress_;
   std::span<ChannelQueries> channel_queries_;  // By slot of the DatagramChannelTable.
   HeldReplies held_;
   MutableBytes query_buffer_;

@@ -18,7 +18,7 @@ struct DatagramService {
   DatagramSockets& sockets;  // One per worker.
   DatagramChannelTable& channels;
   SharedReplyQueue& replies;
-  const SharedRequestInterval& request_interval;
+  const SharedQueueTarget& queue_target;
   std::span<SocketReadTime> read_times;  // By socket.
 };
 

@@ -27,7 +27,7 @@ Admission::Admission(const ReplicaView& replica, InjectedFaults& faults, const C
       evictor_(state.get_sessions(), connections_, 2 * replica.config.election_timeout_ns,
                replica.config.session_timeout_ns, arena),
       overload_(arena, queues.channel_slot_count),
-      request_interval_(queues.request_interval) {}
+      queue_target_(queues.queue_target) {}
 
 bool Admission::has_applied_term_start() const {
   return raft_.can_serve() && state_.get_applied_id().index >= raft_.get_term_start_index();
@@ -101,29 +101,30 @@ std::size_t Admission::admit_from_queue(RecordQueue& queue) {
 }
 
 void Admission::update_overload() {
-  std::atomic<bool>& has_overflow = request_interval_.has_agent_overflow;
-  if (has_overflow.load(std::memory_order_relaxed) && has_overflow.exchange(false)) overload_.record_agent_overflow();
   const Term term = is_serving() ? raft_.get_vote_state().term : 0;
-  const Nanoseconds previous_interval_ns = overload_.get_request_interval_ns();
+  const std::uint16_t previous_target = overload_.get_queue_target();
   if (std::exchange(overload_term_, term) != term) {
-    overload_.restart(now_ns_, log_.get_last_index(), state_.get_applied_id().index);
+    overload_.restart(get_entry_progress(), replies_.get_query_progress());
   } else if (term != 0) {
-    overload_.record_cycle(now_ns_, log_.get_last_index(), state_.get_applied_id().index);
+    overload_.record_cycle(now_ns_, get_entry_progress(), replies_.get_query_progress());
   }
-  const Nanoseconds interval_ns = overload_.get_request_interval_ns();
-  if (interval_ns == previous_interval_ns) return;
-  request_interval_.code.store(encode_request_interval(interval_ns), std::memory_order_relaxed);
+  const std::uint16_t target = overload_.get_queue_target();
+  if (target != previous_target) queue_target_.code.store(target, std::memory_order_relaxed);
 }
+
+QueueProgress Admission::get_entry_progress() const { return {log_.get_last_index(), state_.get_applied_id().index}; }
 
 OverloadController::Request Admission::describe_load(const RequestRecord& record) const {
   return {.connection_index = ConnectionTable::get_slot_index(record.connection_token),
           .input_delay_ns = std::max<Nanoseconds>(now_ns_ - record.wait_start_ns, 0),
-          .is_query = record.requester.type == RequestType::kQuery};
+          .is_query = record.requester.type == RequestType::kQuery,
+          .is_datagram = record.requester.is_datagram()};
 }
 
 bool Admission::check_overload(const RequestRecord& record, std::size_t preceding_count) {
-  const Index in_flight_count = log_.get_last_index() + preceding_count - state_.get_applied_id().index;
-  if (overload_.try_admit_request(describe_load(record), in_flight_count, now_ns_)) return true;
+  const OverloadController::Request request = describe_load(record);
+  const QueueProgress progress = request.is_query ? replies_.get_query_progress() : get_entry_progress();
+  if (overload_.try_admit_request(request, progress.get_backlog_count() + preceding_count, now_ns_)) return true;
   replies_.send_reply(record.requester, Status::kBusy, Reason::kQueueFull);
   return false;
 }
@@ -196,7 +197,7 @@ void Admission::admit_run(RequestRecord record, Bytes commands) {
   for (std::size_t offset = 0; offset < candidates.size(); offset += kCacheLineBytes) {
     load_optimistically<std::uint8_t>(&candidates[offset]);
   }
-  const bool is_overloaded = overload_.is_overloaded();
+  const bool is_overloaded = overload_.may_refuse_commands();
   std::size_t count = 0;
   std::size_t size_bytes = 0;
   std::size_t refused_bytes = 0;
@@ -454,7 +455,6 @@ void Admission::admit_registration(const Requester& requester, std::uint64_t ide
 bool Admission::reserve_space(const Requester& requester, std::size_t payload_size_bytes) {
   const Reason reason = has_group_space_ ? Reason::kNone : check_space(payload_size_bytes);
   if (reason == Reason::kNone) return true;
-  overload_.record_overflow();
   replies_.send_reply(requester, Status::kBusy, reason);
   return false;
 }

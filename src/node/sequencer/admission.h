@@ -81,6 +81,7 @@ class Admission {
   // Returns false, after answering busy, if the request would wait too long.
   bool check_overload(const RequestRecord& record, std::size_t preceding_count = 0);
   void update_overload();
+  [[nodiscard]] QueueProgress get_entry_progress() const;
   // Returns false, after answering busy, if an entry of this size does not fit.
   bool reserve_space(const Requester& requester, std::size_t payload_size_bytes);
   void defer_appended(const Requester& requester, Index index);
@@ -130,7 +131,7 @@ class Admission {
   ConnectionTable& connections_;
   SessionEvictor evictor_;
   OverloadController overload_;
-  SharedRequestInterval& request_interval_;
+  SharedQueueTarget& queue_target_;
   Term skip_term_ = 0;                   // In which this replica last made the SessionCounter skip numbers.
   Term overload_term_ = 0;               // In which overload_ measures, or 0 while this replica does not serve.
   std::array<Bytes, kGroupSize> group_;  // A local array would be zeroed for every group.

@@ -11,10 +11,20 @@ using Result = OverloadModel::Result;
 
 constexpr double kPeakRate = 30'000;
 constexpr double kCapacity = 70'000;
+constexpr std::size_t kGatewayCount = 200;
+
+// The library refuses no session without unfinished requests, so one request of each gateway waits in addition.
+constexpr Nanoseconds compute_round_ns(double capacity) {
+  return static_cast<Nanoseconds>(kGatewayCount * kSecond / capacity);
+}
+constexpr Nanoseconds kMaxP99Ns = 3 * kMillisecond + compute_round_ns(kCapacity);
+
+double get_capacity(const Conditions& conditions) {
+  return std::min({conditions.network_capacity, conditions.input_capacity, conditions.commit_capacity});
+}
 
 class OverloadControllerTest : public testing::Test {
  protected:
-  // Returns when the allowance of a new leader has ended.
   void start_model(const Conditions& conditions) {
     model_.conditions = conditions;
     ASSERT_EQ(model_.run_for(kSecond).count_refusals(), 0);
@@ -33,16 +43,16 @@ class OverloadControllerTest : public testing::Test {
     return count + model_.run_for(recovery_ns).count_refusals();
   }
 
-  [[nodiscard]] bool is_overloaded() const { return model_.get_controller().get_request_interval_ns() != 0; }
+  [[nodiscard]] bool is_overloaded() const { return model_.get_controller().is_overloaded(); }
 
-  OverloadModel model_{200};
+  OverloadModel model_{kGatewayCount};
 };
 
 struct Bottleneck {
   const char* name;
   Conditions conditions;
-  double overload_factor = 10;  // Of the normal rate.
-  Nanoseconds max_p99_ns = 5 * kMillisecond;
+  double overload_factor = 10;                // Of the normal rate.
+  Nanoseconds max_p99_ns = 3 * kMillisecond;  // Without compute_round_ns.
   Nanoseconds max_recovery_ns = 100 * kMillisecond;
 };
 
@@ -53,11 +63,13 @@ class BottleneckTest : public OverloadControllerTest, public testing::WithParamI
 TEST_P(BottleneckTest, WaitIsBoundedAtNearlyFullGoodputAndRefusalsEndSoon) {
   const auto& [name, conditions, overload_factor, max_p99_ns, max_recovery_ns] = GetParam();
   start_model(conditions);
-  run_at(overload_factor * conditions.offered_rate, 300 * kMillisecond);
-  const Result result = model_.run_for(kSecond);
-  EXPECT_LE(result.ok_p99_ns, max_p99_ns);
-  EXPECT_GE(result.goodput, 0.9 * std::min(conditions.input_capacity, conditions.commit_capacity));
-  EXPECT_GT(result.count_refusals(), 0);
+  run_at(overload_factor * conditions.offered_rate, kSecond);
+  for (int second = 0; second < 10; ++second) {
+    const Result result = model_.run_for(kSecond);
+    EXPECT_LE(result.ok_p99_ns, max_p99_ns + compute_round_ns(get_capacity(conditions))) << "second=" << second;
+    EXPECT_GE(result.goodput, 0.9 * get_capacity(conditions)) << "second=" << second;
+    EXPECT_GT(result.count_refusals(), 0);
+  }
 
   run_at(conditions.offered_rate, max_recovery_ns);
   EXPECT_EQ(model_.run_for(500 * kMillisecond).count_refusals(), 0);
@@ -67,8 +79,8 @@ TEST_P(BottleneckTest, WaitIsBoundedAtNearlyFullGoodputAndRefusalsEndSoon) {
 TEST_P(BottleneckTest, GatewayFarBelowItsShareIsNotRefused) {
   const Conditions& conditions = GetParam().conditions;
   start_model(conditions);
-  run_at(GetParam().overload_factor * conditions.offered_rate, 300 * kMillisecond);
-  model_.conditions.light_rate = std::min(conditions.input_capacity, conditions.commit_capacity) / 200 / 5;
+  run_at(GetParam().overload_factor * conditions.offered_rate, kSecond);
+  model_.conditions.light_rate = get_capacity(conditions) / kGatewayCount / 5;
   OverloadModel::Counts light;
   for (int count = 0; count < 20; ++count) {
     model_.conditions.is_disk_paused = count % 2 == 1;
@@ -85,12 +97,26 @@ const Bottleneck kBottlenecks[] = {
     {"Sequencer", {.input_capacity = 200'000, .commit_capacity = kCapacity}},
     {"Link", {.offered_rate = 10'000, .commit_capacity = 20'000}},
     // A gateway hears from the leader only every 25 ms.
-    {"SlowLink", {.offered_rate = 4'000, .commit_capacity = 7'500}, 10, 5 * kMillisecond, 200 * kMillisecond},
-    {"Disk", {.commit_capacity = kCapacity, .write_duration_ns = 500 * kMicrosecond}},
+    {"SlowLink", {.offered_rate = 4'000, .commit_capacity = 7'500}, 10, 3 * kMillisecond, 200 * kMillisecond},
+    {"Disk", {.commit_capacity = kCapacity, .write_duration_ns = 500 * kMicrosecond}, 10, 5 * kMillisecond},
     // Without load, a commit takes 3 to 6 ms.
-    {"SlowDisk", {.commit_capacity = kCapacity, .write_duration_ns = 3 * kMillisecond}, 10, 16 * kMillisecond},
-    {"LinkWithGatewaysThatIgnoreTheInterval",
-     {.offered_rate = 10'000, .commit_capacity = 20'000, .follows_interval = false}},
+    {"SlowDisk",
+     {.commit_capacity = kCapacity, .write_duration_ns = 3 * kMillisecond},
+     10,
+     25 * kMillisecond,
+     200 * kMillisecond},
+    {"LinkWithGatewaysWithoutALimit",
+     {.offered_rate = 10'000, .commit_capacity = 20'000, .has_limiters = false},
+     10,
+     16 * kMillisecond},
+    {"NetworkInFrontOfTheLeader",
+     {.offered_rate = 12'000,
+      .network_capacity = 15'000,
+      .round_trip_ns = 3 * kMillisecond,
+      .reply_delay_ns = 2 * kMillisecond},
+     2.5,
+     30 * kMillisecond,
+     300 * kMillisecond},
 };
 
 INSTANTIATE_TEST_SUITE_P(All, BottleneckTest, testing::ValuesIn(kBottlenecks), testing::PrintToStringParamName());
@@ -117,14 +143,18 @@ TEST_F(OverloadControllerTest, LoadThatStartsAfterAnIdleTimeOnASlowDiskCausesNoR
   }
 }
 
-TEST_F(OverloadControllerTest, StallOf40MsAnywhereCausesNoRefusalWithSpareCapacity) {
-  for (const Conditions& conditions :
-       {Conditions{.input_capacity = kPeakRate / 0.75}, Conditions{.commit_capacity = kPeakRate / 0.75}}) {
-    start_model(conditions);
-    EXPECT_EQ(stall_for(&Conditions::is_leader_paused, 40 * kMillisecond, 500 * kMillisecond), 0);
-    EXPECT_EQ(stall_for(&Conditions::is_disk_paused, 40 * kMillisecond, 500 * kMillisecond), 0);
-    model_.conditions.offered_rate = kPeakRate * 0.9;  // The gateways' burst has a smaller allowance.
-    EXPECT_EQ(stall_for(&Conditions::are_gateways_paused, 40 * kMillisecond, 500 * kMillisecond), 0);
+TEST_F(OverloadControllerTest, StallOf40MsAnywhereCausesNoRefusalWithAnySpareCapacity) {
+  for (const double utilization : {0.5, 0.75, 0.9, 0.97}) {
+    const double capacity = kPeakRate / utilization;
+    for (const Conditions& conditions :
+         {Conditions{.network_capacity = capacity}, Conditions{.input_capacity = capacity},
+          Conditions{.commit_capacity = capacity}}) {
+      start_model(conditions);
+      for (const auto flag :
+           {&Conditions::is_leader_paused, &Conditions::is_disk_paused, &Conditions::are_gateways_paused}) {
+        EXPECT_EQ(stall_for(flag, 40 * kMillisecond, 2 * kSecond), 0) << "utilization=" << utilization;
+      }
+    }
   }
 }
 
@@ -135,6 +165,13 @@ TEST_F(OverloadControllerTest, RepeatedStallsAndBurstsCauseNoRefusal) {
   }
   for (int count = 0; count < 50; ++count) {
     EXPECT_EQ(stall_for(&Conditions::are_gateways_paused, 20 * kMillisecond, 100 * kMicrosecond), 0);
+  }
+}
+
+TEST_F(OverloadControllerTest, FrequentShortPausesOfTheLeaderCauseNoRefusal) {
+  start_model({.input_capacity = kCapacity});
+  for (int count = 0; count < 500; ++count) {
+    ASSERT_EQ(stall_for(&Conditions::is_leader_paused, 900 * kMicrosecond, 19 * kMillisecond), 0) << count;
   }
 }
 
@@ -167,11 +204,22 @@ TEST_F(OverloadControllerTest, ConstantCommitDelayOf400MsCausesNoRefusal) {
   EXPECT_EQ(model_.run_for(5 * kSecond).count_refusals(), 0);
 }
 
-TEST_F(OverloadControllerTest, RefusalsEndAfterCommitsBecomeLongerThan200Ms) {
+TEST_F(OverloadControllerTest, PathThatBecomesLongerThan200MsCausesNoRefusal) {
   start_model({});
   model_.conditions.round_trip_ns = 250 * kMillisecond;
-  model_.run_for(5 * kSecond);
-  EXPECT_EQ(model_.run_for(3 * kSecond).count_refusals(), 0);
+  EXPECT_EQ(model_.run_for(5 * kSecond).count_refusals(), 0);
+}
+
+TEST_F(OverloadControllerTest, RefusalsEndAfterThePathHasGraduallyBecomeLonger) {
+  for (const auto delay : {&Conditions::round_trip_ns, &Conditions::reply_delay_ns}) {
+    start_model({});
+    for (int count = 0; count < 300; ++count) {
+      model_.conditions.*delay += 400 * kMicrosecond;
+      model_.run_for(kMillisecond);
+    }
+    model_.run_for(5 * kSecond);
+    EXPECT_EQ(model_.run_for(3 * kSecond).count_refusals(), 0);
+  }
 }
 
 TEST_F(OverloadControllerTest, RandomStallsAndDipsOfANoisyHostCauseNoRefusal) {
@@ -235,10 +283,10 @@ TEST_F(OverloadControllerTest, LastingLossOfCapacityAtAnUnchangedLoadIsAnOverloa
   for (const double capacity : {kPeakRate / 4, kPeakRate * 0.9}) {
     start_model({.commit_capacity = kCapacity});
     model_.conditions.commit_capacity = capacity;
-    model_.run_for(300 * kMillisecond);
+    model_.run_for(kSecond);
     EXPECT_TRUE(is_overloaded()) << capacity;
     model_.run_for(kSecond);
-    EXPECT_LE(model_.run_for(kSecond).ok_p99_ns, 5 * kMillisecond) << capacity;
+    EXPECT_LE(model_.run_for(kSecond).ok_p99_ns, 3 * kMillisecond + 2 * compute_round_ns(capacity)) << capacity;
     model_.conditions.commit_capacity = kCapacity;
     model_.run_for(kSecond);
   }
@@ -254,49 +302,29 @@ TEST_F(OverloadControllerTest, SurgeIsDetectedAtOnceIfTheWorkersWereNearlySatura
 TEST_F(OverloadControllerTest, DelayOfTheDiskDoesNotExplainAQueueInFrontOfTheLog) {
   start_model({.input_capacity = kCapacity, .write_duration_ns = kMillisecond});
   model_.run_for(kSecond);
-  run_at(2 * kCapacity, 30 * kMillisecond);
+  run_at(2 * kCapacity, 40 * kMillisecond);
   EXPECT_TRUE(is_overloaded());
 }
 
-// Each refusal of the leader takes capacity from the backlog.
-TEST_F(OverloadControllerTest, FirstIntervalOfALargeSurgeIsAnEqualShareOfTheCapacity) {
-  start_model({.offered_rate = 10'000, .commit_capacity = 15'000});
-  run_at(10 * kPeakRate, 12 * kMillisecond);
-  EXPECT_GE(model_.get_controller().get_request_interval_ns(), 200 * kSecond / 15'000 / 2);
-}
-
 // Such a refusal would have waited as long as a commit.
-TEST_F(OverloadControllerTest, SaturatedWorkersDoNotRefuseGatewaysThatFollowTheInterval) {
+TEST_F(OverloadControllerTest, SaturatedWorkersDoNotRefuseGatewaysWithALimit) {
   start_model({.input_capacity = kCapacity});
   const Result result = run_at(2 * kCapacity, 500 * kMillisecond);
   EXPECT_GT(result.count_refusals(), 0);
   EXPECT_EQ(result.leader_refusal_count, 0);
 }
 
-TEST_F(OverloadControllerTest, SurgeSoonAfterAFallOfTheLoadIsDetectedAtOnce) {
+TEST_F(OverloadControllerTest, SurgeSoonAfterAFallOfTheLoadIsDetected) {
   start_model({.input_capacity = kCapacity});
   run_at(kPeakRate / 10, 130 * kMillisecond);
-  run_at(10 * kPeakRate, 20 * kMillisecond);
+  run_at(10 * kPeakRate, 200 * kMillisecond);
   EXPECT_TRUE(is_overloaded());
 }
 
-TEST_F(OverloadControllerTest, CommitsThatStopCauseRefusalsAfter200Ms) {
-  start_model({});
-  model_.conditions.is_disk_paused = true;
-  EXPECT_EQ(model_.run_for(200 * kMillisecond).count_refusals(), 0);
-  model_.run_for(20 * kMillisecond);
-  const Result result = model_.run_for(kSecond);
-  EXPECT_EQ(result.commands.refused_count, result.commands.offered_count);
-  model_.conditions.is_disk_paused = false;
-  model_.run_for(kSecond);
-  EXPECT_FALSE(is_overloaded());
-}
-
-TEST_F(OverloadControllerTest, RefusalsEndSoonAfterALongStallAtAnyRate) {
+TEST_F(OverloadControllerTest, BacklogOfALongStallIsNoOverloadAtAnyRate) {
   for (const double rate : {2'000.0, kPeakRate}) {
     start_model({.offered_rate = rate});
-    EXPECT_GT(stall_for(&Conditions::is_disk_paused, 300 * kMillisecond, 100 * kMillisecond), 0) << rate;
-    EXPECT_EQ(model_.run_for(kSecond).count_refusals(), 0) << rate;
+    EXPECT_EQ(stall_for(&Conditions::is_disk_paused, 700 * kMillisecond, kSecond), 0) << rate;
   }
 }
 
@@ -342,7 +370,7 @@ TEST_F(OverloadControllerTest, OverloadEndsOnADiskWhoseDelayRisesWithTheLoad) {
   start_model({.commit_capacity = kCapacity, .write_growth_ns = 300 * kMicrosecond});
   model_.run_for(kSecond);
   EXPECT_GT(run_at(10 * kPeakRate, 500 * kMillisecond).count_refusals(), 0);
-  run_at(kPeakRate, 200 * kMillisecond);
+  run_at(kPeakRate, 400 * kMillisecond);
   EXPECT_EQ(model_.run_for(kSecond).count_refusals(), 0);
 }
 
@@ -350,17 +378,17 @@ TEST_F(OverloadControllerTest, OverloadThatReturnsAfterALullIsBoundedAgainAtOnce
   start_model({.input_capacity = kCapacity});
   run_at(4 * kPeakRate, 300 * kMillisecond);
   model_.conditions.offered_rate = kPeakRate;
-  while (model_.get_controller().get_request_interval_ns() > 50 * kMicrosecond) model_.run_for(kMillisecond);
+  model_.run_for(30 * kMillisecond);
   ASSERT_TRUE(is_overloaded());
   run_at(4 * kPeakRate, 100 * kMillisecond);
-  EXPECT_LE(model_.run_for(100 * kMillisecond).ok_p99_ns, 5 * kMillisecond);
+  EXPECT_LE(model_.run_for(100 * kMillisecond).ok_p99_ns, kMaxP99Ns);
 }
 
 TEST_F(OverloadControllerTest, StallAtTheStartOfAnOverloadDoesNotRaiseTheBoundForLong) {
   start_model({.commit_capacity = kCapacity});
   model_.conditions.offered_rate = 4 * kPeakRate;
   stall_for(&Conditions::is_disk_paused, 30 * kMillisecond, 1500 * kMillisecond);
-  EXPECT_LE(model_.run_for(500 * kMillisecond).ok_p99_ns, 5 * kMillisecond);
+  EXPECT_LE(model_.run_for(500 * kMillisecond).ok_p99_ns, kMaxP99Ns);
 }
 
 TEST_F(OverloadControllerTest, GoodputReturnsWhenCommitsBecomeLongerInAnOverload) {
@@ -371,28 +399,31 @@ TEST_F(OverloadControllerTest, GoodputReturnsWhenCommitsBecomeLongerInAnOverload
   EXPECT_GE(model_.run_for(kSecond).goodput, 0.9 * kCapacity);
 }
 
-TEST_F(OverloadControllerTest, BulkGatewayGivesWayWhetherOrNotItFollowsTheInterval) {
-  for (const bool follows_interval : {true, false}) {
-    start_model({.offered_rate = 10'000, .commit_capacity = kCapacity, .follows_interval = follows_interval});
+TEST_F(OverloadControllerTest, BulkGatewayGivesWayWhetherOrNotItHasALimit) {
+  for (const bool has_limiters : {true, false}) {
+    start_model({.offered_rate = 10'000, .commit_capacity = kCapacity, .has_limiters = has_limiters});
     model_.conditions.bulk_rate = 3 * kCapacity;
     model_.run_for(500 * kMillisecond);
     const Result result = model_.run_for(kSecond);
-    EXPECT_LE(result.commands.refused_count, result.commands.offered_count / 100) << follows_interval;
-    EXPECT_GE(result.goodput, 0.9 * kCapacity) << follows_interval;
-    EXPECT_LE(result.ok_p99_ns, 5 * kMillisecond) << follows_interval;
+    EXPECT_LE(result.commands.refused_count, result.commands.offered_count / 100) << has_limiters;
+    EXPECT_GE(result.goodput, 0.9 * kCapacity) << has_limiters;
+    EXPECT_LE(result.ok_p99_ns, (has_limiters ? 1 : 2) * kMaxP99Ns) << has_limiters;
     model_.conditions.bulk_rate = 0;
     model_.run_for(500 * kMillisecond);
   }
 }
 
-TEST_F(OverloadControllerTest, QueriesGiveWayToCommands) {
-  start_model({.query_fraction = 0.5, .input_capacity = kCapacity});
-  run_at(10 * kPeakRate, 300 * kMillisecond);
-  const Result result = model_.run_for(kSecond);
+TEST(OverloadControllerFewGatewaysTest, QueriesGiveWayToCommands) {
+  OverloadModel model(20);
+  model.conditions = {.query_fraction = 0.5, .input_capacity = kCapacity};
+  model.run_for(kSecond);
+  model.conditions.offered_rate = 10 * kPeakRate;
+  model.run_for(300 * kMillisecond);
+  const Result result = model.run_for(kSecond);
   const auto count_served = [](const OverloadModel::Counts& counts) {
     return counts.offered_count - counts.refused_count;
   };
-  EXPECT_GT(count_served(result.commands), 5 * count_served(result.queries));
+  EXPECT_GT(count_served(result.commands), 2 * count_served(result.queries));
   EXPECT_GE(result.goodput, 0.9 * kCapacity);
 }
 
@@ -404,18 +435,15 @@ TEST_F(OverloadControllerTest, OverloadOfOnlyQueriesIsBounded) {
   EXPECT_GE(result.goodput, 0.9 * kCapacity);
 }
 
-TEST(OverloadControllerFewGatewaysTest, BurstOrLongStallIsNotRefused) {
-  OverloadModel model(8);
-  model.conditions = {.offered_rate = kPeakRate / 10, .commit_capacity = kPeakRate};
-  model.run_for(kSecond);
-  model.conditions.bulk_rate = 500 * kPeakRate;  // Work for 500 ms.
-  EXPECT_EQ(model.run_for(kMillisecond).count_refusals(), 0);
-  model.conditions.bulk_rate = 0;
-  EXPECT_EQ(model.run_for(kSecond).count_refusals(), 0);
-  model.conditions.is_disk_paused = true;
-  EXPECT_EQ(model.run_for(kSecond).count_refusals(), 0);
-  model.conditions.is_disk_paused = false;
-  EXPECT_EQ(model.run_for(kSecond).count_refusals(), 0);
+TEST(OverloadControllerSlowQueriesTest, WaitIsBoundedForAnyNumberOfGateways) {
+  for (const std::size_t gateway_count : {2, 32, 2000}) {
+    OverloadModel model(gateway_count);
+    model.conditions = {.offered_rate = 200, .query_fraction = 1, .query_capacity = 100};
+    model.run_for(kSecond);
+    const Result result = model.run_for(5 * kSecond);
+    EXPECT_LE(result.ok_p99_ns, 250 * kMillisecond) << gateway_count;
+    EXPECT_GE(result.goodput, 90) << gateway_count;
+  }
 }
 
 TEST(OverloadControllerFewGatewaysTest, PipeliningWithFullWindowsIsNotRefused) {
@@ -424,22 +452,30 @@ TEST(OverloadControllerFewGatewaysTest, PipeliningWithFullWindowsIsNotRefused) {
       OverloadModel model(gateway_count);
       model.conditions = {.offered_rate = kPeakRate / 10, .commit_capacity = kPeakRate / 2};
       model.run_for(kSecond);
-      model.conditions.offered_rate = 100 * kPeakRate;
-      model.conditions.max_unanswered_count = static_cast<double>(gateway_count * window_size) / 10;
+      model.conditions.offered_rate = 0;
+      model.conditions.fills_windows = true;
+      model.conditions.window_size = window_size / 10;
       EXPECT_EQ(model.run_for(2 * kSecond).count_refusals(), 0)
           << "gateway_count=" << gateway_count << " window_size=" << window_size;
     }
   }
 }
 
-TEST(OverloadControllerFewGatewaysTest, WindowsThatFillSlowlyAreNotRefused) {
-  OverloadModel model(2);
-  model.conditions = {.offered_rate = kPeakRate / 2, .commit_capacity = kPeakRate};
+TEST(OverloadControllerFewGatewaysTest, WindowsThatOverflowAtOnceDoNotHideTheQueue) {
+  OverloadModel model(4);
+  model.conditions = {.offered_rate = 100, .network_capacity = 2'000, .window_size = 1024};
   model.run_for(kSecond);
-  model.conditions.offered_rate = 1.25 * kPeakRate;
-  EXPECT_EQ(model.run_for(500 * kMillisecond).count_refusals(), 0);
-  model.conditions.offered_rate = kPeakRate;
-  EXPECT_EQ(model.run_for(kSecond).count_refusals(), 0);
+  model.conditions.offered_rate = 1e6;
+  model.run_for(4 * kSecond);
+  const Result result = model.run_for(kSecond);
+  EXPECT_LE(result.ok_p99_ns, 60 * kMillisecond);
+  EXPECT_GE(result.goodput, 1'800);
+}
+
+TEST(OverloadControllerFewGatewaysTest, QueueThatGrowsSlowlyIsBounded) {
+  OverloadModel model(4);
+  model.conditions = {.offered_rate = 10'300, .network_capacity = 10'000};
+  for (int second = 0; second < 30; ++second) EXPECT_LE(model.run_for(kSecond).ok_p99_ns, 350 * kMillisecond) << second;
 }
 
 TEST(OverloadControllerFewGatewaysTest, QueueThatKeepsGrowingIsAnOverload) {

@@ -1,6 +1,7 @@
 // Gateways with the real client library offer more than one resource of the cluster can carry.
 #include <list>
 
+#include "simulation/raw_datagram_client.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace flatlog {
@@ -32,10 +33,9 @@ class OverloadScenario : public Scenario {
     return options;
   }
 
-  // Returns when the allowance of a new leader has ended.
-  void start_gateways(const ClusterOptions& options) {
+  void start_gateways(const ClusterOptions& options, std::size_t gateway_count = kGatewayCount) {
     start_cluster(options);
-    while (gateways_.size() < kGatewayCount) gateways_.push_back(&get_cluster().add_client({.window_size = 256}));
+    while (gateways_.size() < gateway_count) gateways_.push_back(&get_cluster().add_client({.window_size = 256}));
     advance_time(kSecond);
     ASSERT_EQ(offer_load(1'000, 200 * kMillisecond).busy_count, 0);
   }
@@ -45,7 +45,7 @@ class OverloadScenario : public Scenario {
     LoadResult result;
     std::vector<Nanoseconds> latencies_ns;
     for (const Nanoseconds end_ns = get_now_ns() + duration_ns; get_now_ns() < end_ns; advance_time(kSecond / rate)) {
-      const auto index = draw_uniform<std::size_t>(get_cluster().get_scheduler().get_random(), 0, kGatewayCount - 1);
+      const auto index = draw_uniform<std::size_t>(get_cluster().get_scheduler().get_random(), 0, gateways_.size() - 1);
       unfinished_.emplace_back(gateways_[index]->submit_command(command_size_bytes_), get_now_ns());
       std::erase_if(unfinished_, [&](const auto& command) {
         const std::optional<Status> outcome = get_history().get_outcome(command.first);
@@ -61,12 +61,16 @@ class OverloadScenario : public Scenario {
     return result;
   }
 
-  // `capacity` is per second.
+  // No gateway's only request is refused, so one of each waits in addition. `capacity` is per second.
+  [[nodiscard]] Nanoseconds compute_round_ns(std::int64_t capacity) const {
+    return std::ssize(gateways_) * kSecond / capacity;
+  }
+
   void expect_bounded_overload(std::int64_t capacity, Nanoseconds max_p99_ns) {
     offer_load(capacity / 2, 150 * kMillisecond);
     offer_load(2 * capacity, 400 * kMillisecond);
     const LoadResult result = offer_load(2 * capacity, 250 * kMillisecond);
-    EXPECT_LE(result.p99_ns, max_p99_ns);
+    EXPECT_LE(result.p99_ns, max_p99_ns + compute_round_ns(capacity));
     EXPECT_GE(4 * result.ok_count, capacity * 9 / 10);
     EXPECT_GT(result.busy_count, 0);
 
@@ -89,7 +93,7 @@ class OverloadScenario : public Scenario {
     offer_load(45'000, kSecond);
     offer_load(80'000, 400 * kMillisecond);
     const LoadResult result = offer_load(80'000, 300 * kMillisecond);
-    EXPECT_LE(result.p99_ns, 8 * kMillisecond);
+    EXPECT_LE(result.p99_ns, 8 * kMillisecond + compute_round_ns(50'000));
     EXPECT_GE(result.ok_count, 15'000);
 
     offer_load(20'000, 300 * kMillisecond);
@@ -107,6 +111,27 @@ TEST_F(OverloadScenario, WaitIsBoundedOnASaturatedLink) {
   expect_bounded_overload(8'000, 5 * kMillisecond);
 }
 
+TEST_F(OverloadScenario, WaitOfOneGatewayIsBounded) {
+  start_gateways(get_options(), 1);
+  get_network().set_host_rate(1, 2'500'000);
+  offer_load(4'000, kSecond);
+  const LoadResult result = offer_load(4'000, kSecond);
+  EXPECT_LE(result.p99_ns, 15 * kMillisecond);
+  EXPECT_GE(result.ok_count, 1'800);
+}
+
+// The leader is idle, so only the gateway can see the queue.
+TEST_F(OverloadScenario, WaitIsBoundedOnTheSaturatedLinkOfAGateway) {
+  start_gateways(get_options(), 1);
+  get_network().set_host_rate(gateways_[0]->get_host_id(), 500'000);
+  offer_load(2'000, 2 * kSecond);
+  const LoadResult result = offer_load(2'000, kSecond);
+  EXPECT_LE(result.p99_ns, 20 * kMillisecond);
+  EXPECT_GE(result.ok_count, 800);
+  offer_load(300, 300 * kMillisecond);
+  EXPECT_EQ(offer_load(300, kSecond).busy_count, 0);
+}
+
 TEST_F(OverloadScenario, WaitIsBoundedOnSaturatedDisks) {
   ClusterOptions options = get_options();
   options.node.disk = {.min_latency_ns = kMillisecond, .max_latency_ns = kMillisecond};
@@ -117,7 +142,6 @@ TEST_F(OverloadScenario, WaitIsBoundedOnSaturatedDisks) {
 
 TEST_F(OverloadScenario, WaitIsBoundedIfAClientAgentOverflowsFirst) { expect_bounded_overflow(1536); }
 
-// The connections' limits keep the queue shorter than the request interval would, so that the interval ends.
 TEST_F(OverloadScenario, WaitIsBoundedIfTheLimitsOfTheConnectionsHideTheOverload) { expect_bounded_overflow(512); }
 
 // The leader polls its agents every 2 ms, and a poll reads at most 64 datagrams of one command each.
@@ -146,21 +170,38 @@ TEST_F(OverloadScenario, VaryingNetworkDelayDoesNotLowerTheGoodput) {
   offer_load(16'000, kSecond);
   const LoadResult result = offer_load(16'000, kSecond);
   EXPECT_GE(result.ok_count, 8'800);  // 90% of the link.
-  EXPECT_LE(result.p99_ns, 50 * kMillisecond);
+  EXPECT_LE(result.p99_ns, 50 * kMillisecond + compute_round_ns(8'800));
 }
 
-TEST_F(OverloadScenario, ThrottledSessionSendsItsBacklogInDatagrams) {
-  start_gateways(get_options());
-  get_network().set_host_rate(1, 10'000'000);
-  offer_load(16'000, 400 * kMillisecond);
-  gateways_[0]->pause_process(600 * kMillisecond);
-  std::size_t accepted_count = 0;
-  for (int count = 0; count < 590; ++count, advance_time(kMillisecond))
-    accepted_count += get_history().get_outcome(gateways_[0]->submit_command(64)) ? 0 : 1;
-  ASSERT_GT(accepted_count, 40);
-  const std::uint64_t previous_count = get_history().get_datagram_counts().attempt_count;
-  advance_time(20 * kMillisecond);
-  EXPECT_GE(get_history().get_datagram_counts().attempt_count - previous_count, accepted_count);
+TEST_F(OverloadScenario, DatagramsOfALastingBacklogAreRefusedAndNotApplied) {
+  constexpr std::uint32_t kCommandCount = 3000;
+  ClusterOptions options{.replica_count = 1};
+  options.config.queue_size_bytes = kMebibyte;
+  options.config.max_window_slots = 8192;
+  options.node.client_agent_count = 1;
+  options.network.has_datagram_timestamps = true;
+  options.network.max_queued_datagram_count = kCommandCount;
+  options.network.max_delay_ns = options.network.min_delay_ns;
+  start_cluster(options);
+  RawDatagramClient client(get_cluster(), 1, 300, 4096);
+  std::vector<CommandId> ids;
+  for (std::uint32_t number = 1; number <= kCommandCount; ++number) {
+    const CommandId id = ids.emplace_back(get_history().create_command(64));
+    client.send_request(
+        {.number = number, .min_request_number = number, .sequence = number, .payload = get_history().get_payload(id)});
+  }
+  for (int count = 0; count < 40; ++count) {
+    get_node(1).pause_process(5 * kMillisecond);
+    advance_time(5 * kMillisecond + 1);
+  }
+  std::size_t refusal_count = 0;
+  for (const ReplyHeader& reply : client.collect_replies(kSecond)) {
+    EXPECT_EQ(reply.status, get_history().is_applied(ids.at(reply.sequence - 1)) ? Status::kOk : Status::kBusy);
+    if (reply.reason != Reason::kQueueFull) continue;
+    ++refusal_count;
+    EXPECT_GE(reply.send_delay_ns, 100 * kMillisecond);
+  }
+  EXPECT_GT(refusal_count, kCommandCount / 8);  // The connection keeps half of the capacity.
 }
 
 TEST_F(OverloadScenario, PausesOf40MsAndAFailoverCauseNoRefusal) {

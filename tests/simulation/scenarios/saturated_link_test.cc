@@ -33,6 +33,7 @@ TEST_F(SaturatedLinkScenario, SteadyDeliveryBehindAQueueCausesNoElection) {
     EXPECT_EQ(get_history().get_leader_count(), 1) << "replica_count=" << replica_count;
     deliver_frames(std::exchange(queue, {}));
     heal_network();
+    advance_time(100 * kMillisecond);  // The leader refuses commands until it has applied its backlog.
     converge_cluster();
   }
 }

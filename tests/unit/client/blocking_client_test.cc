@@ -44,17 +44,9 @@ TEST_F(BlockingClientTest, TimeoutWithoutALeaderIsNotLeader) {
   EXPECT_EQ(client_->execute_command({}).status, Status::kOk);
 }
 
-TEST_F(BlockingClientTest, RequestAboveTheRequestIntervalIsBusy) {
-  get_replica(1).set_request_interval(kMaxRequestIntervalNs);
-  std::size_t ok_count = 0;
-  Completion completion;
-  while ((completion = client_->execute_command(view_text("a"))).status == Status::kOk && ok_count < 100) ++ok_count;
-  EXPECT_EQ(completion.status, Status::kBusy);
-  EXPECT_EQ(completion.reason, Reason::kQueueFull);
-  EXPECT_EQ(client_->execute_query(view_text("balance")).status, Status::kBusy);
-  EXPECT_EQ(log_.commands.size(), ok_count);
-  clock_.sleep_for(2 * kMaxRequestIntervalNs);
-  EXPECT_EQ(client_->execute_command(view_text("b")).status, Status::kOk);
+TEST_F(BlockingClientTest, OverloadedLeaderCausesNoRefusalByTheLibrary) {
+  get_replica(1).set_queue_target(kQueueTargetUnitNs);
+  for (int count = 0; count < 100; ++count) ASSERT_EQ(client_->execute_command(view_text("a")).status, Status::kOk);
 }
 
 TEST_F(BlockingClientTest, SessionThatExpiredWhileIdleIsReplaced) {

@@ -33,8 +33,8 @@ class ClientAgentTest : public testing::Test {
     const ReplicaView view{config_, 1, published_, tasks_, *harness_.ring, *harness_.storage, server_, clock_};
     for (std::uint32_t index = 0; index < 2; ++index) {
       agents_.emplace_back(
-          view, ClientAgent::SharedParts{status_, connections_, admitted_count_, active_count_, request_interval_},
-          limits, index, arena_);
+          view, ClientAgent::SharedParts{status_, connections_, admitted_count_, active_count_, queue_target_}, limits,
+          index, arena_);
     }
     server_.start_listening();
     connection_ = dial_connection();
@@ -134,7 +134,7 @@ class ClientAgentTest : public testing::Test {
   EmptyStatusSource status_;
   std::atomic<std::size_t> admitted_count_ = 0;
   std::atomic<std::size_t> active_count_ = 0;
-  SharedRequestInterval request_interval_;
+  SharedQueueTarget queue_target_;
   StorageHarness harness_;
   Config config_;
   Arena arena_{kGibibyte};
@@ -168,15 +168,15 @@ TEST_F(SmallClientAgentTest, HasWorkOnlyWithInputOrRepliesOrAfterAnInterval) {
   EXPECT_TRUE(agent.has_work(now_ns));
 }
 
-TEST_F(SmallClientAgentTest, RepliesCarryTheRequestInterval) {
-  request_interval_.code = 1234;
+TEST_F(SmallClientAgentTest, RepliesCarryTheQueueTarget) {
+  queue_target_.code = 1234;
   connection_->write_bytes(view_bytes(make_request(1)));
   poll_agents({0});
   take_requests(0);
   queue_oldest_reply(Reason::kNone);
   poll_agents({0});
   ASSERT_EQ(read_input(*connection_).size_bytes, sizeof(ReplyHeader));
-  EXPECT_EQ(load_struct<ReplyHeader>(input_).request_interval, 1234);
+  EXPECT_EQ(load_struct<ReplyHeader>(input_).queue_target, 1234);
 }
 
 TEST_F(ClientAgentTest, PartialWriteIsContinuedWhileOtherConnectionsSaturateTheAgent) {
@@ -278,7 +278,7 @@ TEST_F(ClientAgentTest, BacklogInTheSocketsIsReportedAsItBuildsUp) {
 
 TEST_F(ClientAgentTest, ShortRoundOverAllConnectionsIsNoWaitInAnOverload) {
   const std::vector<ConnectionPointer> connections = connect_to_second_agent(20);
-  request_interval_.code = 1234;
+  queue_target_.code = 1234;
   const auto run_rounds = [&](Nanoseconds round_ns) {
     for (int count = 0; count < 10; ++count) {
       for (const ConnectionPointer& connection : connections) send_request(*connection, RequestType::kQuery);

@@ -1,0 +1,17 @@
+# Behind a saturated link, commands waited for seconds
+
+**Found by.** Runs on separate machines, and then an independent model tester with a link of 3 Mbit/s.
+
+**Symptom.** 32 sessions sent four times what their link carried. Almost half of the commands took over 1 s, and 40% ended with `outcome_unknown`.
+
+**Cause.** The library refused only at a rate that the leader stated, and the leader was idle.
+
+**Fix.** Each session [limits its unfinished requests by their delay](../../standing-queues.md). Under 1% now take over 1 s, and the median `ok` 61 ms.
+
+**Failed attempts.** With the delay alone, 2 to 3% stayed late. The link's buffer capped the delay at 60 ms, so sessions without a loss saw no growth and kept it
+full, while others waited in TCP's backoff. A lost request now counts as an overflow. Sessions that start in an overload also took it for the path, until
+the registration gave the first sample.
+
+**Cost.** What was accepted before the detection still has to cross the link, which took 5 s in this case.
+
+**Tests.** `OverloadScenario.WaitIsBoundedOnTheSaturatedLinkOfAGateway`, and `BottleneckTest` with `NetworkInFrontOfTheLeader`.
