@@ -70,14 +70,22 @@ Reason Admission::check_space(std::size_t payload_size_bytes, std::size_t preced
   return is_full ? Reason::kLogFull : Reason::kNone;
 }
 
-std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index, Index confirmed_index) {
+std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index, Index confirmed_index, bool ramps_up) {
   now_ns_ = now_ns;
   confirmed_index_ = confirmed_index;
   durable_index_ = durable_index;
   if (overload_term_ == 0) update_wall_clock_lag();  // So that it precedes the first command.
   evictor_.begin_cycle();
   std::size_t request_count = 0;
-  for (RecordQueue* queue : queues_) request_count += admit_from_queue(*queue);
+  queue_limit_ = groups_per_channel_ * kGroupSize;
+  if (ramps_up) queue_limit_ = std::min(queue_limit_, kMinQueueLimit + previous_queue_count_ * 5 / 4);
+  std::size_t max_queue_count = 0;
+  for (RecordQueue* queue : queues_) {
+    const std::size_t count = admit_from_queue(*queue);
+    request_count += count;
+    max_queue_count = std::max(max_queue_count, count);
+  }
+  previous_queue_count_ = max_queue_count;
   balancer_.finish_cycle();
   if (replies_.get_awaited_time_ns() != 0 && is_serving()) append_awaited_entry();
   update_overload();
@@ -86,15 +94,15 @@ std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index, I
 
 std::size_t Admission::admit_from_queue(RecordQueue& queue) {
   std::size_t request_count = 0;
-  for (std::size_t round = 0; request_count >= round * kGroupSize; ++round) {
+  for (std::size_t round = 0; request_count >= std::min(round * kGroupSize, queue_limit_); ++round) {
     const Bytes bytes = queue.peek_record();
     if (bytes.empty()) break;
     const auto& record = RecordQueue::get_header<RequestRecord>(bytes);
-    if (round == groups_per_channel_ || !balancer_.is_due(record)) {
+    if (request_count >= queue_limit_ || !balancer_.is_due(record)) {
       balancer_.record_backlog(record);
       break;
     }
-    request_count += admit_group(queue);
+    request_count += admit_group(queue, std::min(kGroupSize, queue_limit_ - request_count));
   }
   queue.release_records();
   return request_count;
@@ -129,10 +137,10 @@ bool Admission::check_overload(const RequestRecord& record, std::size_t precedin
   return false;
 }
 
-std::size_t Admission::admit_group(RecordQueue& queue) {
+std::size_t Admission::admit_group(RecordQueue& queue, std::size_t max_request_count) {
   std::size_t count = 0;
   std::size_t request_count = 0;
-  for (; request_count < kGroupSize && !(group_[count] = queue.peek_record()).empty(); ++count) {
+  for (; request_count < max_request_count && !(group_[count] = queue.peek_record()).empty(); ++count) {
     queue.pop_record();
     const Requester& requester = RecordQueue::get_header<RequestRecord>(group_[count]).requester;
     request_count += requester.request_count;

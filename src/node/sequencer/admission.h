@@ -32,7 +32,9 @@ class Admission {
   [[nodiscard]] bool is_log_full(std::size_t unwritten_bytes) const { return lacks_log_space(unwritten_bytes, 0); }
 
   // `confirmed_index` is ResultAuditor::get_confirmed_index.
-  std::size_t admit_requests(Nanoseconds now_ns, Index durable_index, Index confirmed_index);
+  // With `ramps_up`, it takes only a few more than the previous call, so that after a pause the oldest requests do not
+  // wait for the whole backlog at each later stage. See journal/slowest-requests-above-500-us.md.
+  std::size_t admit_requests(Nanoseconds now_ns, Index durable_index, Index confirmed_index, bool ramps_up);
   // Appends the leader's own entries. Call about once per heartbeat interval.
   void run_timers();
   // Appends a settings entry if one is due.
@@ -40,10 +42,11 @@ class Admission {
 
  private:
   static constexpr std::size_t kGroupSize = 32;  // Requests whose cache misses overlap, and that share one space check.
+  static constexpr std::size_t kMinQueueLimit = 4;
 
   std::size_t admit_from_queue(RecordQueue& queue);
   // Precondition: `queue` has a record.
-  std::size_t admit_group(RecordQueue& queue);
+  std::size_t admit_group(RecordQueue& queue, std::size_t max_request_count);
   void admit_datagram_request(Bytes record);
   void admit_run(RequestRecord record, Bytes commands);
   // Appends the first `commands` that need no search for a duplicate, with one copy. Advances both arguments past them,
@@ -121,6 +124,8 @@ class Admission {
   InjectedFaults& faults_;
   std::vector<RecordQueue*> queues_;
   const std::size_t groups_per_channel_;  // In one cycle.
+  std::size_t queue_limit_ = 0;           // The requests that this cycle may take from one queue.
+  std::size_t previous_queue_count_ = 0;  // The most that the previous cycle took from one.
   BacklogBalancer balancer_;
   Raft& raft_;
   const ReplicatedLog& log_;

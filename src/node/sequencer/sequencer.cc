@@ -189,7 +189,8 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   }
   work_count += advance_install();
   track_leadership();
-  work_count += admission_.admit_requests(now_ns, disk_.durable_index, auditor_.get_confirmed_index());
+  const bool has_spare_polls = parts_.is_spinning && !is_rate_high_;
+  work_count += admission_.admit_requests(now_ns, disk_.durable_index, auditor_.get_confirmed_index(), has_spare_polls);
   if (now_ns >= next_timer_ns_ && !parts_.state.is_offloaded()) run_timers(now_ns);
   raft_.end_cycle();
   track_leadership();
