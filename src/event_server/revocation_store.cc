@@ -11,9 +11,9 @@ namespace {
 constexpr auto kCheckInterval = std::chrono::seconds(1);
 
 // Returns whether a replica rejects the handshake, and none accepts it.
-bool is_certificate_rejected(const Config& config, const std::stop_token& stop_token, Nanoseconds silence_timeout_ns) {
+bool is_certificate_rejected(const Config& config, const std::stop_token& stop_token) {
   try {
-    RemoteLog(config).check_access(stop_token, silence_timeout_ns);
+    RemoteLog(config).check_access(stop_token);
   } catch (const ClusterUnreachable&) {
     return false;
   } catch (const ClusterUnavailable&) {
@@ -34,11 +34,9 @@ RevocationStore::RevocationStore(const std::filesystem::path& directory, service
   if (!is_first_check_pending_) return;
   thread_ = std::jthread([this, config, &store](const std::stop_token& stop_token) {
     std::condition_variable_any condition;
-    // Clients wait for the first check. The later ones also get the answers of slow replicas.
-    for (Nanoseconds timeout_ns = StreamTiming(*config).idle_timeout_ns; !stop_token.stop_requested();
-         timeout_ns = kNoDeadline) {
+    while (!stop_token.stop_requested()) {
       try {
-        if (!store.is_current() && is_certificate_rejected(*config, stop_token, timeout_ns)) record_rejection(store);
+        if (!store.is_current()) check_access(*config, store, stop_token);
       } catch (const Error& error) {
         log_message(LogLevel::kWarning, "cannot check or record whether the nodes accept subscriber.pem: {}",
                     error.what());
@@ -52,7 +50,8 @@ RevocationStore::RevocationStore(const std::filesystem::path& directory, service
   });
 }
 
-void RevocationStore::record_rejection(const EventStore& store) {
+void RevocationStore::check_access(const Config& config, const EventStore& store, const std::stop_token& stop_token) {
+  if (!is_certificate_rejected(config, stop_token)) return;
   const std::scoped_lock lock(mutex_);
   if (store.is_current() || file_.is_outdated()) return;
   log_message(LogLevel::kError, "the nodes reject subscriber.pem, so no client is served; install a new certificate");

@@ -25,7 +25,7 @@ class RevocationStore {
   void update_revocations(const OperatorRecords& records, bool is_current);
 
  private:
-  void record_rejection(const EventStore& store);
+  void check_access(const Config& config, const EventStore& store, const std::stop_token& stop_token);
   void update_transport();
 
   service::Transport& transport_;

@@ -12,7 +12,7 @@ from test_history import fetch_page, start_history
 
 @pytest.fixture
 def instance(start_cluster, create_instance):
-    cluster = start_cluster(tls="true", election_timeout_ms=2000)  # The first check waits for 3 of these.
+    cluster = start_cluster(tls="true")
     cluster.run("admin", "issue-certificate", "--name", "events", "--role", "subscriber", "--host", "127.0.0.1")
     cluster.run("admin", "issue-certificate", "--name", "reports", "--role", "subscriber")
     return start_history(create_instance(cluster))

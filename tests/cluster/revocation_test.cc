@@ -262,10 +262,6 @@ TEST_F(RevocationTest, AccessCheckAsksSilentReplicasConcurrentlyAndCanBeStopped)
   EXPECT_THROW(log.check_access(), ClusterUnreachable);
   EXPECT_LT(clock.get_monotonic_ns() - start_time_ns, 3 * LinuxNetworkOptions().handshake_timeout_ns);
 
-  // It does not wait for the handshake timeout, which would add the cause of each node.
-  EXPECT_THAT([&] { log.check_access({}, /*silence_timeout_ns=*/0); },
-              testing::ThrowsMessage<ClusterUnreachable>(testing::Not(testing::HasSubstr("node 3"))));
-
   std::stop_source stop_source;
   stop_source.request_stop();
   EXPECT_NO_THROW(log.check_access(stop_source.get_token()));

@@ -12,6 +12,6 @@ rejection it closes its connections and serves nobody until it is current, also 
 errors were not enough: with one node down, they report the rejections only after a timeout.
 
 **Cost.** After a start, TLS clients wait until one replica has answered, or all have failed, which
-takes about 1 s if they are [silent](silent-nodes-delay-event-server.md).
+takes about 6 s if they are [silent](silent-nodes-delay-event-server.md).
 
 **Tests.** `test_instance_with_a_revoked_certificate_serves_nobody_until_it_is_current`.

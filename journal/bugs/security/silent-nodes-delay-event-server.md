@@ -10,11 +10,10 @@ each voter in turn, and could not be interrupted.
 
 **Fix.** `RemoteLog::check_access` asks the next voter after 200 ms without an answer, and takes a stop token.
 
-**Cost.** The stop took 5.0 s afterwards, probably for a request of `DeliveryProbe`. After the restart, clients still
-waited 5.9 s, which is one handshake timeout and the intervals.
-
-**Second fix.** The first check, for which clients wait, ends 3 election timeouts after its last dial, unless a voter has rejected the
-certificate by then. Later checks wait as before. Beside five silent voters, clients wait 1.1 s by calculation. If every voter takes longer
-than that to answer, an instance whose certificate was revoked while it was down serves until the next check ends, as it does beside silent voters.
+**Cost.** The stop took 5.0 s afterwards, probably for a request of `DeliveryProbe`. After the restart, clients wait
+5.9 s, which is one handshake timeout and the intervals.
 
 **Tests.** `RevocationTest.AccessCheckAsksSilentReplicasConcurrentlyAndCanBeStopped`.
+
+**Tried and undone.** dc33763a ended the first check after three election timeouts. An independent model tester then showed that a revoked instance served a revoked client if all
+voters paused for 3 s at its start, and that the test had needed a longer election timeout. A delay of 6 s while all voters are silent is the smaller fault.
