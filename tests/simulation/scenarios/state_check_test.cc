@@ -132,7 +132,6 @@ TEST_F(StateCheckScenario, LastSurvivorServesItsSnapshot) {
   EXPECT_TRUE(try_download_snapshot(2));
 }
 
-// The leader gets no second checksum, as among voters of version 0.4, so only the timeout ends the wait.
 TEST_F(StateCheckScenario, SealedVoterServesItsSnapshotAtOnce) {
   start_cluster({.replica_count = 3});
   save_snapshots();
@@ -159,6 +158,7 @@ TEST_F(StateCheckScenario, FollowerThatCompletesTheMajorityGetsASnapshotAtOnce) 
   EXPECT_LT(get_now_ns() - start_ns, 10 * get_cluster().get_config().election_timeout_ns);
 }
 
+// The leader gets no second checksum, as among voters of version 0.4, so only the timeout ends the wait.
 TEST_F(StateCheckScenario, FurtherCheckpointsDoNotDelayADownload) {
   ClusterOptions options{.replica_count = 3};
   options.config.state_machine_options["snapshot_padding_bytes"] = 40'000;
@@ -205,6 +205,26 @@ TEST_F(StateCheckScenario, KnownIssuePinnedObserverServesNoUnconfirmedSnapshot) 
   start_with_flipped_bit(4, {.replica_count = 3, .observer_count = 1});
   save_snapshots();
   check_known_issue(!try_download_snapshot(4), "an observer cannot request a comparison of the states");
+}
+
+TEST_F(StateCheckScenario, KnownIssueFollowerThatCompletesTheMajorityGetsNoDivergedSnapshot) {
+  start_with_flipped_bit(1);
+  crash_nodes({2});
+  while (get_status(1).first_retained_index <= 50) {
+    commit_commands(1, 1000);
+    advance_time(10 * kMillisecond);
+  }
+  commit_commands(200, 1000);
+  crash_nodes({3});
+  start_nodes({2});
+  bool has_loaded_flipped_bit = false;
+  try {
+    advance_time(10 * get_cluster().get_config().election_timeout_ns);
+  } catch (const std::exception& error) {
+    ASSERT_TRUE(std::string_view(error.what()).starts_with("loaded a corrupt snapshot")) << error.what();
+    has_loaded_flipped_bit = true;
+  }
+  check_known_issue(!has_loaded_flipped_bit, "no state record can commit before the follower has the snapshot");
 }
 
 TEST_F(StateCheckScenario, KnownIssueEmbeddedStateIsCompared) {
