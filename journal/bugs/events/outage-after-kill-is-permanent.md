@@ -22,13 +22,13 @@ as whole blocks of 4 KiB, since padding fills most of a log at low rates.
 
 A third instance was killed during that load. It restarted from its own snapshot, and ended with the same snapshot checksum as the other two.
 
-An independent model tester ran `scripts/measure_events.py --rate 306000 --duration-s 12 --lag` once for each row, on a shared machine with emulated storage (not durable). Every run kept up with 300,000 entries/s.
+An independent model tester ran `scripts/measure_events.py --rate 306000 --duration-s 12 --lag` on a shared machine with emulated storage (not durable). Every run kept up with 300,000 entries/s.
 
 | Workload | Saves | Cores | Consumer's lag, p50 and p99 |
 |---|---|---|---|
 | `peak.toml` | 12 MB every 1.6 s | 0.69 | 0.9 and 6.8 ms |
-| `card-day.toml` with `--history` | Up to 111 MB every 2.5 s | 5.0 | 1.3 and 18.7 ms |
-| The same with 0.4.0 | None | 4.9 | 1.1 and 7.8 ms |
+| `card-day.toml` with `--history` | Up to 111 MB every 2.5 s | 5.0, 4.4 | 1.3 and 18.7 ms; 1.2 and 14.3 ms |
+| The same with 0.4.0 | None | 4.9, 4.7 | 1.1 and 7.8 ms; 1.1 and 20.6 ms |
 
 **Remains.** The restart needs the entries after the last save, so it survives about seven eighths of the nodes' retention, and less with a large state. Only a local copy of the log, which is `--archive`, reaches further.
 One batch of the stream can span several padded writes of a node. With one client that awaited each reply on tmpfs, the saves were a third of the log apart, and in another run the whole log.
