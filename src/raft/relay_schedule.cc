@@ -13,7 +13,9 @@ constexpr int kDurationFactor = 10;
 // A trial fails if the queue returns within this time plus some round trips.
 constexpr Nanoseconds kTrialDurationNs = 50 * kMillisecond;
 constexpr int kTrialRoundTripCount = 8;
-constexpr Nanoseconds kWindowNs = 100 * kMillisecond;
+// A stall of a third of a window, and the burst after it, look like a load that has halved. So the windows grow with
+// the evidence that the link is too slow.
+constexpr Nanoseconds kMaxWindowNs = kSecond;
 
 }  // namespace
 
@@ -41,7 +43,8 @@ void RelaySchedule::record_sample(const Sample& sample) {
 // Relays save about half of the leader's copies, so the link has already carried such a load's direct replication.
 bool RelaySchedule::detect_lower_load(const Sample& sample) {
   window_bytes_ += sample.appended_bytes;
-  if (sample.time_ns < window_start_ns_ + kWindowNs) return false;
+  const Nanoseconds window_ns = std::clamp(duration_ns_ / kDurationFactor, kMinDurationNs, kMaxWindowNs);
+  if (sample.time_ns < window_start_ns_ + window_ns) return false;
   const double bytes_per_ns = static_cast<double>(std::exchange(window_bytes_, 0)) /
                               static_cast<double>(sample.time_ns - std::exchange(window_start_ns_, sample.time_ns));
   max_bytes_per_ns_ = std::max(max_bytes_per_ns_, bytes_per_ns);

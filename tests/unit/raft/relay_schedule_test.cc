@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <utility>
+
 namespace flatlog {
 namespace {
 
@@ -57,7 +59,23 @@ TEST_F(RelayScheduleTest, LoadThatFallsBelowHalfEndsTheRelaying) {
     ASSERT_TRUE(schedule_.is_relaying()) << "size_bytes=" << size_bytes;
   }
   bytes_per_step_ = 490;
-  EXPECT_EQ(measure_remaining_duration_ns(), 100 * kMillisecond);
+  EXPECT_EQ(measure_remaining_duration_ns(), kSecond);
+}
+
+TEST_F(RelayScheduleTest, StallAndItsBacklogDoNotEndALongPeriod) {
+  constexpr std::size_t kStalledStepCount = 40;
+  for (int count = 0; count < 3; ++count) measure_duration_ns();
+  record_step(true);
+  // The stalls fall on different offsets within the windows.
+  for (int stall_index = 0; stall_index < 20; ++stall_index) {
+    for (int count = 0; count < 371; ++count) record_step(false);
+    const std::size_t size_bytes = std::exchange(bytes_per_step_, 0);
+    for (std::size_t count = 0; count < kStalledStepCount; ++count) record_step(false);
+    bytes_per_step_ = (kStalledStepCount + 1) * size_bytes;
+    record_step(false);
+    bytes_per_step_ = size_bytes;
+    ASSERT_TRUE(schedule_.is_relaying()) << "stall_index=" << stall_index;
+  }
 }
 
 TEST_F(RelayScheduleTest, LinkThatStaysSaturatedGetsNoTrial) {
