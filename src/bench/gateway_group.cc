@@ -20,7 +20,7 @@ constexpr std::size_t kMaxBatchSize = 4096;
 // Sessions stand for independent gateways, so no reply waits for the whole batch of the others.
 constexpr std::size_t kMaxWritesPerPoll = 16;
 // The datagrams of fewer requests wait for those of the next sessions, so that they share a system call.
-constexpr std::size_t kMinFlushCount = 16;
+constexpr std::size_t kMinSendCount = 16;
 constexpr std::size_t kSpareRequestCount = 512;
 constexpr double kRingSeconds = 2;
 constexpr double kPoolSeconds = 0.6;
@@ -136,17 +136,15 @@ std::size_t GatewayGroup::send_due_requests(Nanoseconds now_ns) {
   submit_request(prepared_request_, *std::exchange(prepared_, nullptr),
                  has_backlog ? SendMode::kDeferred : SendMode::kImmediate);
   std::size_t sent_count = 1;
-  std::size_t unflushed_count = 1;
+  std::size_t deferred_count = 1;
   std::size_t write_count = 1;
   while (const std::optional<BatchedRequest> request = batch_.take_request()) {
-    submit_request(*request, make_request(*request, now_ns), SendMode::kDeferred);
+    // An undeferred submit sends the deferred requests too. flush_requests would also end the pacing of every session.
+    const bool ends_batch = ++deferred_count >= kMinSendCount && request->is_last_of_session;
+    submit_request(*request, make_request(*request, now_ns), ends_batch ? SendMode::kImmediate : SendMode::kDeferred);
+    if (ends_batch) deferred_count = 0;
     ++sent_count;
-    ++unflushed_count;
     if (!request->is_last_of_session) continue;
-    if (unflushed_count >= kMinFlushCount) {
-      loop_->flush_requests();
-      unflushed_count = 0;
-    }
     if (++write_count % kMaxWritesPerPoll == 0) receive_replies(std::exchange(sent_count, 0), 0);
   }
   prepare_request(now_ns);

@@ -203,12 +203,13 @@ class PollingEventLoop final : public EventLoop {
     SubmitResult result = session.queue_request(type, payload, options);
     if (result.reason == Reason::kQueueFull && context_.tracker.has_lost_leader()) result.status = Status::kNotLeader;
     ++submit_count_;
-    if (!options.defers_send) {
+    if (!options.defers_send && deferred_sessions_.is_empty()) {
       session.send_requests();
-    } else {
-      session.buffer_requests();
-      if (!session.is_linked()) deferred_sessions_.push_back(session);
+      return result;
     }
+    session.buffer_requests();
+    if (!session.is_linked()) deferred_sessions_.push_back(session);
+    if (!options.defers_send) send_deferred_requests();
     return result;
   }
 

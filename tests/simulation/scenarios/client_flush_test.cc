@@ -64,6 +64,18 @@ TEST_P(ClientFlushScenario, CommandsLeaveAfterALateReply) {
   expect_commands_in_log_without_poll();
 }
 
+TEST_P(ClientFlushScenario, UndeferredSubmitAfterDeferredOnesKeepsThePacing) {
+  // A round trip that has risen looks like a queue.
+  set_network_delay(2 * kMillisecond);
+  for (int count = 0; count < 20; ++count) wait_for_outcome(client_->submit_command());
+  submit_commands(1, 64);
+  packet_count_ = 0;
+  ids_.push_back(client_->submit_command());
+  submit_commands(1, 64);
+  EXPECT_EQ(packet_count_, GetParam() ? 0 : 1);
+  expect_commands_in_log_without_poll();
+}
+
 TEST_P(ClientFlushScenario, LateReplyDelaysNoCommandAfterAnIdleTime) {
   receive_late_reply();
   advance_time(kSecond);

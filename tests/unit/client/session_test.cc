@@ -66,6 +66,16 @@ TEST_F(ClientSessionTest, DeferredRequestsAreSentAtFlush) {
   EXPECT_THAT(log_.commands, ElementsAre("a", "b"));
 }
 
+TEST_F(ClientSessionTest, UndeferredSubmitSendsTheDeferredRequestsOfOtherSessions) {
+  open_ready_session();
+  const SessionHandle first_session = session_;
+  open_ready_session();
+  submit_command("a", {.defers_send = true});
+  ASSERT_TRUE(loop_->submit_command(first_session, view_text("b")).is_accepted());
+  scheduler_.sleep_for(kMillisecond);
+  EXPECT_THAT(log_.commands, testing::UnorderedElementsAre("a", "b"));
+}
+
 TEST_F(ClientSessionTest, OldestUnfinishedCommandHoldsTheMarkAndTheWindow) {
   open_ready_session({.window_size = 3});
   script_command(1, {});
