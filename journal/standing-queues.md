@@ -33,3 +33,38 @@ because it has 2,000 times the samples, and refuses only clients that have no li
 | The leader's refusals hid the queue from the sessions | Model: it refused 15,000/s for good | A refusal counts as a rise |
 | The leader's target applied to the whole delay | 3,000,000/s: its own queue vanished, it stated no target, and p50 was the sessions' own 10 | It applies to the leader's part |
 | A large surge was seen only after its delays had grown | Model, ten times the network's capacity: p99 1,624 | A session also predicts the wait from its backlog: 705 |
+| Sessions at a limit of 1 took the queue for a slower path, and raised their targets in turn | A link of 400 Mbit/s: p99 rose from 21 to 66 in 8 s. Model: to 367 | A longer target is a trial, which a growing delay ends |
+| A target of six times the shortest delay was a slow network's ordinary delay | Separate machines: refusals at 120,000/s, which 0.4.0 carried. A change of the load generator caused most of that loss | Up to 16 times, and at least 50 for a session |
+
+An independent model tester compared the first version with 0.4.0, on three replicas with a capacity of 20,000/s:
+
+| Regression | First version | Change | Now |
+|---|---|---|---|
+| A gateway beside a caller with 4,000 requests in flight | 91% refused, which shortened nothing | A session judges only the wait outside the log, and the leader states no target below 12 connections | None refused |
+| Four sessions at twice the capacity, which needs a deep pipeline | 12,000/s; 0.4.0 had 20,700 | The same | 16,200 and 20,600 |
+| A burst after an overload and a pause | 188 of 200 refused | The limit ends after 200 ms without requests | None |
+| 200 sessions of the 0.4.0 library at twice the capacity | p50 280 to 740; 0.4.0 had 25 | From 12 connections on, the leader refuses as soon as a queue stands | 90 |
+| 600 mostly idle sessions, and commands of 5 ms | p99 up to 4,000; 0.4.0 had 450 | The same | 800 to 970 |
+
+So the count of 12 connections remains, but decides only how soon refusals begin. **Tried and reverted:** starting a limit at the value for the target. It shortened a surge's
+second 100 ms from 26 to 14, and made every false start refuse at once.
+
+## Results
+
+The surge has 2 s at 1,000,000/s and then 4 s at 3,000,000/s. The versions alternated on a noisy host, and each run of the new one is of another step before the tester's changes.
+
+| Case | 0.4.0 | This design |
+|---|---|---|
+| 3,000,000/s: millions committed per second | 1.61, 1.39, 1.29 | 1.47, 1.61 |
+| p99 of `ok` | 15, 18, 18 | 45, 38 |
+| The same in single seconds after the first | 9 to 15 | 12 to 19 |
+| 160,000/s behind a link of 400 Mbit/s with a buffer of 200: thousands per second after the first | 85 to 131 | 124 to 136 |
+| p99 in the first second; in later ones | 310; 28 to 375 | 550; 21 to 66 |
+
+## What stands in the way of 5 ms
+
+- **The start.** A session learns of the target only from its own reply, through the queue, and 40 ms of work are accepted by then. 0.4.0's load generator shared
+  one interval among 222 sessions, which separate gateways cannot. A smaller allowance for the deficit lowered the start's p99 from 46 to 37, and was not worth the risk of refusals on a noisy host.
+- **The generator** is saturated at that rate. Its own lag has a p99 of 4 to 8.
+- **One request of each session** always passes. That is 1.2 at this rate, but 27 for the model's slow link, where the interval gave 5.
+- **Slow disks** get the allowance of slow networks: with writes of 3, p99 is 66 instead of 16.

@@ -86,13 +86,16 @@ void ClientSession::record_load(const Request& request, const ReplyHeader& heade
     const Nanoseconds end_ns = arrival_time_ns > request.submit_time_ns ? arrival_time_ns : context_.now_ns;
     const Nanoseconds delay_ns = end_ns - request.submit_time_ns;
     const Nanoseconds leader_delay_ns = header.commit_delay_ns != 0 ? header.commit_delay_ns : header.send_delay_ns;
-    limiter_.record_completion(delay_ns, leader_delay_ns, unfinished_count_ - 1, context_.now_ns);
+    limiter_.record_completion(delay_ns, {leader_delay_ns, leader_delay_ns - header.append_delay_ns},
+                               unfinished_count_ - 1, context_.now_ns);
+    const bool is_retransmitted_datagram =
+        header.request_number != 0 && request.completion.attempt_count > 1 && !request.attempts.may_be_appended;
     // If the leader has taken most of the time, the retransmission was needless.
-    if (request.completion.attempt_count > 1 && 2 * leader_delay_ns < delay_ns) {
-      limiter_.record_overflow(unfinished_count_ - 1, context_.now_ns);
+    if (is_retransmitted_datagram && 2 * leader_delay_ns < delay_ns) {
+      limiter_.record_loss(unfinished_count_ - 1, context_.now_ns);
     }
   } else if (header.reason == Reason::kQueueFull) {
-    limiter_.record_refusal(unfinished_count_ - 1, context_.now_ns);
+    limiter_.record_loss(unfinished_count_ - 1, context_.now_ns);
   }
 }
 

@@ -14,17 +14,24 @@ constexpr Nanoseconds kRateNoiseCount = 64;
 constexpr Nanoseconds kMinSurgeDurationNs = 2 * kMillisecond;
 // A delay grows if it rises by more than this fraction of the elapsed time.
 constexpr Nanoseconds kGrowthDivisor = 12;
+constexpr Nanoseconds kMinCappedQueueNs = 40 * kMillisecond;  // A stall may leave a shorter one.
 constexpr double kRateDecayWeight = 0.25;
 // A loss of capacity can pass for a slower path, so the target returns by this fraction per period.
 constexpr Nanoseconds kAcceptedDecayDivisor = 128;
-// The delay of a slow disk or network varies, and rises with the load long before its capacity.
+// The delay of a disk or network varies, and rises with the load long before its capacity. Beyond a threshold that is
+// a larger multiple of the shortest delay, because a slow network's capacity comes from requests that wait to share a
+// packet.
 constexpr Nanoseconds kJitterFactor = 4;
-constexpr Nanoseconds kMaxJitterNs = 20 * kMillisecond;
+constexpr Nanoseconds kMinSlowDelayNs = kMillisecond;
+constexpr Nanoseconds kSlowJitterFactor = 16;
+constexpr Nanoseconds kMaxJitterNs = 64 * kMillisecond;
 
 }  // namespace
 
 Nanoseconds QueueMonitor::compute_target_delay_ns(Nanoseconds min_queue_target_ns) const {
-  const Nanoseconds queue_ns = std::max(std::min(kJitterFactor * min_delay_ns_, kMaxJitterNs), min_queue_target_ns);
+  const Nanoseconds jitter_ns =
+      std::max(kJitterFactor * min_delay_ns_, kSlowJitterFactor * (min_delay_ns_ - kMinSlowDelayNs));
+  const Nanoseconds queue_ns = std::max(std::min(jitter_ns, kMaxJitterNs), min_queue_target_ns);
   return std::max(get_unloaded_delay_ns() + queue_ns, accepted_delay_ns_);
 }
 
@@ -84,8 +91,9 @@ void QueueMonitor::finish_period(Nanoseconds now_ns) {
   // A gap between two completions has prolonged the period, and explains a growth of its own.
   const Nanoseconds gap_ns = duration_ns - kMinPeriodNs - min_delay_ns_;
   const bool has_grown = delay_ns - growth_start_delay_ns_ > kLongQueueNs + kDeficitFactor * gap_ns;
-  const bool is_capped = std::exchange(has_period_overflow_, false) && steady_duration_ns_ > delay_ns;
-  is_standing_ = is_standing_ ? is_mostly_late : delay_ns > get_target_delay_ns() && (has_grown || is_capped);
+  const bool is_capped = std::exchange(has_period_overflow_, false) && steady_duration_ns_ > delay_ns &&
+                         delay_ns > std::max(get_unloaded_delay_ns() + kMinCappedQueueNs, accepted_delay_ns_);
+  is_standing_ = is_standing_ ? is_mostly_late : is_capped || (has_grown && delay_ns > get_target_delay_ns());
 }
 
 }  // namespace flatlog

@@ -49,13 +49,12 @@ class QueueMonitor {
     accepted_delay_ns_ = previous_mean_delay_ns_ * 3 / 2;
     return true;
   }
-  // Call to undo that if the accepted delay has filled up, and so was a queue.
-  void reject_exceeded_delay() {
-    if (previous_min_delay_ns_ > accepted_delay_ns_) accepted_delay_ns_ = 0;
-  }
+  void reject_accepted_delay() { accepted_delay_ns_ = 0; }
 
   [[nodiscard]] bool is_standing() const { return is_standing_; }
   [[nodiscard]] bool is_long_queue_standing() const { return is_standing_ && previous_min_delay_ns_ > kLongQueueNs; }
+  // The shortest of the last period.
+  [[nodiscard]] Nanoseconds get_standing_delay_ns() const { return previous_min_delay_ns_; }
   // With group commit, a request waits for the write before its own. So twice the shortest delay is no queue.
   [[nodiscard]] Nanoseconds get_unloaded_delay_ns() const { return 2 * min_delay_ns_; }
   // The delay at which an overload is held.

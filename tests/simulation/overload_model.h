@@ -32,6 +32,7 @@ class OverloadModel {
     Nanoseconds write_growth_ns = 0;
     std::size_t window_size = SIZE_MAX;  // Of each gateway.
     bool fills_windows = false;          // Each gateway submits whenever its window has room, and at no other time.
+    std::size_t bulk_window_size = 0;    // Gateway 0 keeps this many requests unfinished, without a limiter.
     bool has_limiters = true;
     bool is_leader_paused = false;
     bool is_disk_paused = false;
@@ -102,7 +103,8 @@ class OverloadModel {
     Counts* counts = nullptr;
     Nanoseconds submit_time_ns = 0;
     Nanoseconds arrival_time_ns = 0;  // At the leader.
-    Nanoseconds time_ns = 0;          // Of its commit, then of its reply's arrival.
+    Nanoseconds admission_time_ns = 0;
+    Nanoseconds time_ns = 0;  // Of its commit, then of its reply's arrival.
     std::uint16_t queue_target = 0;
     bool is_refused = false;
   };
@@ -124,6 +126,9 @@ class OverloadModel {
 
   // The gateways' rates follow Zipf's law with an exponent of 0.5.
   void submit_requests() {
+    for (std::size_t& count = gateways_[0].unfinished_count; count < conditions.bulk_window_size; ++count) {
+      network_.requests.push_back({0, &result_.bulk, now_ns_});
+    }
     for (std::size_t index = 0; conditions.fills_windows && index < gateways_.size(); ++index) {
       while (gateways_[index].unfinished_count < conditions.window_size && submit_request(index, result_.bulk)) {
       }
@@ -192,6 +197,7 @@ class OverloadModel {
     request.is_refused = !controller_.try_admit_request(load, progress.get_backlog_count(), now_ns_);
     if (request.is_refused) return send_reply(request);
     ++progress.admitted_count;
+    request.admission_time_ns = now_ns_;
     (load.is_query ? deferred_queries_.requests : unwritten_).push_back(request);
   }
 
@@ -208,11 +214,12 @@ class OverloadModel {
     if (request.is_refused) {
       ++request.counts->refused_count;
       ++result_.leader_refusal_count;
-      return limiter.record_refusal(unfinished_count, now_ns_);
+      return limiter.record_loss(unfinished_count, now_ns_);
     }
     latencies_ns_.push_back(now_ns_ - request.submit_time_ns);
+    const Nanoseconds end_ns = request.time_ns - conditions.reply_delay_ns;
     limiter.record_completion(latencies_ns_.back(),
-                              request.time_ns - conditions.reply_delay_ns - request.arrival_time_ns, unfinished_count,
+                              {end_ns - request.arrival_time_ns, end_ns - request.admission_time_ns}, unfinished_count,
                               now_ns_);
   }
 

@@ -7,7 +7,7 @@
 **Cause.** The leader paused their connections, so the queue was in the sockets and the library. It also exempted fewer than 12 clients, because it could not
 tell them from bulk loads.
 
-**Fix.** Each session [limits its unfinished requests by their delay](../../standing-queues.md), if its own backlog keeps rising. None takes over 1 s now, and the median 0.18 s.
+**Fix.** Each session [limits its unfinished requests by their delay](../../standing-queues.md), if its own backlog keeps rising. None takes over 1 s now, and the median 0.23 s.
 
 **Cost.** A program that submits faster than the cluster commits now gets `queue_full` before its window is full, unless it sets `waits_in_overload`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The library refused only at a rate that the leader stated, and the leader was idle.
 
-**Fix.** Each session [limits its unfinished requests by their delay](../../standing-queues.md). Under 1% now take over 1 s, and the median `ok` 61 ms.
+**Fix.** Each session [limits its unfinished requests by their delay](../../standing-queues.md). Up to 1.8% now take over 1 s, and the median `ok` 0.06 to 0.3 s.
 
 **Failed attempts.** With the delay alone, 2 to 3% stayed late. The link's buffer capped the delay at 60 ms, so sessions without a loss saw no growth and kept it
 full, while others waited in TCP's backoff. A lost request now counts as an overflow. Sessions that start in an overload also took it for the path, until

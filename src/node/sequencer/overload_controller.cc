@@ -1,6 +1,7 @@
 #include "node/sequencer/overload_controller.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace flatlog {
 namespace {
@@ -9,10 +10,10 @@ constexpr Nanoseconds kSampleIntervalNs = kMillisecond;
 constexpr Nanoseconds kProbeIntervalNs = 100 * kMicrosecond;
 constexpr std::size_t kMaxProbeCount = 4096;
 constexpr Nanoseconds kActivePeriodNs = 100 * kMillisecond;
-// Clients that follow the target have stopped the growth before this many rises.
+// The queue of fewer connections may be the full window of one, which the others' limits would not shorten. So they
+// keep their own longer targets, and are refused only after this many rises of a long backlog.
+constexpr std::size_t kMinActiveCount = 12;
 constexpr int kMinRiseCount = 24;
-// The leader allows this multiple of the delay that those clients hold.
-constexpr double kToleranceFactor = 2;
 // The connections' shares add up to this fraction of the capacity, so that a queue drains although all use theirs.
 constexpr double kSharedFraction = 0.5;
 constexpr double kBurstCount = 4;  // Of a connection's share.
@@ -58,7 +59,7 @@ bool OverloadController::try_admit_within_limit(const Request& request, std::uin
     end_time_ns = std::max(end_time_ns, now_ns) + static_cast<Nanoseconds>(interval_ns);
     return true;
   }
-  return !is_late && wait_ns < kToleranceFactor * (target_ns + round_ns);
+  return !is_late && wait_ns < target_ns + round_ns;
 }
 
 void OverloadController::record_cycle(Nanoseconds now_ns, const QueueProgress& commands, const QueueProgress& queries) {
@@ -76,7 +77,8 @@ void OverloadController::record_cycle(Nanoseconds now_ns, const QueueProgress& c
       monitor.record_empty_queue();
       queue->state.is_refusing = false;
     }
-    if (!monitor.is_standing()) continue;
+    if (!monitor.is_standing() || std::max(active_count_, previous_active_count_) < kMinActiveCount) continue;
+    queue->state.is_refusing = true;
     queue_target_ =
         std::max(queue_target_, encode_queue_target(monitor.get_target_delay_ns() - monitor.get_unloaded_delay_ns()));
   }
@@ -112,8 +114,10 @@ void OverloadController::take_sample(QueueState& queue, const QueueProgress& pro
 
   if (delay_ns <= monitor.get_target_delay_ns()) queue.growth = {};
   const std::uint64_t backlog_count = progress.get_backlog_count();
-  const bool is_growing = queue.growth.record_backlog(backlog_count, now_ns) >= kMinRiseCount &&
-                          static_cast<double>(backlog_count) > rate * QueueMonitor::kLongQueueNs;
+  // Only a rise of about 6% counts, which a light load beside a full window does not repeat.
+  const auto backlog_level = static_cast<std::uint64_t>(16 * std::log1p(static_cast<double>(backlog_count)));
+  const bool is_growing = queue.growth.record_backlog(backlog_level, now_ns) >= kMinRiseCount &&
+                          static_cast<double>(backlog_count) > rate * QueueMonitor::kMaxQueueNs;
   queue.is_refusing = monitor.is_standing() && (queue.is_refusing || is_growing);
 }
 

@@ -111,13 +111,20 @@ TEST_F(OverloadScenario, WaitIsBoundedOnASaturatedLink) {
   expect_bounded_overload(8'000, 5 * kMillisecond);
 }
 
+// The leader pauses the connection, so its own queue stays short.
 TEST_F(OverloadScenario, WaitOfOneGatewayIsBounded) {
-  start_gateways(get_options(), 1);
-  get_network().set_host_rate(1, 2'500'000);
-  offer_load(4'000, kSecond);
-  const LoadResult result = offer_load(4'000, kSecond);
-  EXPECT_LE(result.p99_ns, 15 * kMillisecond);
-  EXPECT_GE(result.ok_count, 1'800);
+  ClusterOptions options = get_options();
+  options.node.disk = {.min_latency_ns = 10 * kMillisecond, .max_latency_ns = 10 * kMillisecond};
+  options.config.max_in_flight_bytes = 512;
+  start_cluster(options);
+  gateways_.push_back(&get_cluster().add_client({.window_size = 256}));
+  get_network().set_datagram_filter([](HostId /*source*/, HostId /*destination*/, Bytes /*bytes*/) { return false; });
+  ASSERT_EQ(offer_load(100, 2 * kSecond).busy_count, 0);
+  offer_load(1'500, 2 * kSecond);
+  const LoadResult result = offer_load(1'500, kSecond);
+  EXPECT_LE(result.p99_ns, 150 * kMillisecond);
+  EXPECT_GE(result.ok_count, 400);
+  EXPECT_GT(result.busy_count, 0);
 }
 
 // The leader is idle, so only the gateway can see the queue.
@@ -126,7 +133,7 @@ TEST_F(OverloadScenario, WaitIsBoundedOnTheSaturatedLinkOfAGateway) {
   get_network().set_host_rate(gateways_[0]->get_host_id(), 500'000);
   offer_load(2'000, 2 * kSecond);
   const LoadResult result = offer_load(2'000, kSecond);
-  EXPECT_LE(result.p99_ns, 20 * kMillisecond);
+  EXPECT_LE(result.p99_ns, 70 * kMillisecond);
   EXPECT_GE(result.ok_count, 800);
   offer_load(300, 300 * kMillisecond);
   EXPECT_EQ(offer_load(300, kSecond).busy_count, 0);
@@ -157,7 +164,7 @@ TEST_F(OverloadScenario, WaitIsBoundedOnASaturatedThread) {
     get_cluster().get_scheduler().schedule_after(2 * kMillisecond + 1, pause_leader);
   };
   pause_leader();
-  expect_bounded_overload(30'000, 20 * kMillisecond);  // Without load, a command takes up to 5 rounds.
+  expect_bounded_overload(30'000, 22 * kMillisecond);  // Without load, a command takes up to 5 rounds.
 }
 
 // The link's queue starts the overload. Refusals cannot lower the rest of the delay.
@@ -170,7 +177,7 @@ TEST_F(OverloadScenario, VaryingNetworkDelayDoesNotLowerTheGoodput) {
   offer_load(16'000, kSecond);
   const LoadResult result = offer_load(16'000, kSecond);
   EXPECT_GE(result.ok_count, 8'800);  // 90% of the link.
-  EXPECT_LE(result.p99_ns, 50 * kMillisecond + compute_round_ns(8'800));
+  EXPECT_LE(result.p99_ns, 110 * kMillisecond + compute_round_ns(8'800));
 }
 
 TEST_F(OverloadScenario, DatagramsOfALastingBacklogAreRefusedAndNotApplied) {

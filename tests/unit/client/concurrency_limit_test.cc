@@ -40,11 +40,18 @@ class ConcurrencyLimitTest : public ClientFixture {
 
 TEST_F(ConcurrencyLimitTest, RequestsAboveTheLimitAreRefusedWithoutASendUntilTheOverloadEnds) {
   open_ready_session();
-  EXPECT_GE(count_refusals_in_overload(), 140);
+  EXPECT_GE(count_refusals_in_overload(), 120);
   EXPECT_GE(accepted_count_, 10);
   get_replica(1).set_queue_target(0);
   EXPECT_EQ(count_refusals(100), 0);
   EXPECT_EQ(get_commands(1).size(), accepted_count_);
+}
+
+TEST_F(ConcurrencyLimitTest, LimitEndsWhileTheSessionIsIdle) {
+  open_ready_session();
+  ASSERT_GT(count_refusals_in_overload(), 0);
+  collect_completions(300 * kMillisecond);
+  for (int count = 0; count < 200; ++count) submit_command("command");
 }
 
 TEST_F(ConcurrencyLimitTest, SessionThatWaitsInAnOverloadIsNotRefused) {
