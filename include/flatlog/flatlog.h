@@ -95,6 +95,8 @@ enum flatlog_client_flag {
   FLATLOG_CLIENT_NO_STANDBY = 2,
   // While no thread polls, a thread of the library sends the keep-alives and follows the leader, 20 times per second.
   FLATLOG_CLIENT_BACKGROUND_POLL = 4,
+  // For a bulk load: an overload does not limit the unfinished requests. The leader may still refuse them.
+  FLATLOG_CLIENT_WAIT_IN_OVERLOAD = 8,
 };
 
 typedef struct flatlog_client_options {

@@ -63,8 +63,9 @@ SharedSession::SharedSession(const std::filesystem::path& config_path, const fla
     : client_(config_path,
               options.certificate_name == nullptr ? ClientOptions{} : ClientOptions{options.certificate_name}),
       loop_(client_.create_event_loop(make_loop_options(options))),
-      session_(loop_->open_session(
-          {.window_size = get_window_size(options), .registers_on_open = (options.flags & FLATLOG_CLIENT_LAZY) == 0})),
+      session_(loop_->open_session({.window_size = get_window_size(options),
+                                    .registers_on_open = (options.flags & FLATLOG_CLIENT_LAZY) == 0,
+                                    .waits_in_overload = (options.flags & FLATLOG_CLIENT_WAIT_IN_OVERLOAD) != 0})),
       window_size_(get_window_size(options)),
       wait_descriptor_(loop_->get_wait_descriptor()),
       polls_in_background_((options.flags & FLATLOG_CLIENT_BACKGROUND_POLL) != 0),

@@ -43,6 +43,9 @@ type Options struct {
 	WindowSize uint32
 	// Timeout limits opening, and each request with all its retries. The default is 5 s.
 	Timeout time.Duration
+	// WaitInOverload suits a bulk load: an overload does not limit the unfinished requests. The leader may still
+	// refuse them.
+	WaitInOverload bool
 }
 
 // Completion is the final outcome of a command or query. It has the layout of flatlog_completion.
@@ -102,6 +105,9 @@ func OpenEventLoop(configPath string, options Options) (*EventLoop, error) {
 	values := C.flatlog_client_options{
 		connect_timeout_ns: C.int64_t(options.Timeout),
 		window_size:        C.uint32_t(options.WindowSize),
+	}
+	if options.WaitInOverload {
+		values.flags = C.FLATLOG_CLIENT_WAIT_IN_OVERLOAD
 	}
 	if options.CertificateName != "" {
 		values.certificate_name = C.CString(options.CertificateName)

@@ -40,9 +40,10 @@ extern "C" {
 
 JNIEXPORT jlong Java_flatlog_Native_openClient(JNIEnv* environment, jclass, jbyteArray config_path,
                                                jbyteArray certificate_name, jlong connect_timeout_ns, jint window_size,
-                                               jobject error) {
+                                               jboolean waits_in_overload, jobject error) {
   const std::string name = copy_string(environment, certificate_name);
-  const flatlog_client_options options{name.c_str(), connect_timeout_ns, static_cast<uint32_t>(window_size)};
+  flatlog_client_options options{name.c_str(), connect_timeout_ns, static_cast<uint32_t>(window_size)};
+  if (waits_in_overload != JNI_FALSE) options.flags = FLATLOG_CLIENT_WAIT_IN_OVERLOAD;
   return std::bit_cast<jlong>(flatlog_client_open(copy_string(environment, config_path).c_str(), &options,
                                                   get_address<flatlog_error>(environment, error)));
 }

@@ -78,6 +78,8 @@ class Pipeline:
         while True:
             wait_s = deadline_s - time.monotonic()
             if submitted_count < request_count:
+                # The next iteration submits what the library refuses, so a call waits in an overload. With
+                # FLATLOG_CLIENT_WAIT_IN_OVERLOAD, a leader with many clients would refuse most of a batch instead.
                 reason = self._library.flatlog_client_submit_batch(
                     self.handle.address, data, offsets_address + submitted_count * offsets.itemsize,
                     request_count - submitted_count, submitted_count, native.NO_TIMEOUT_NS, flags, self._accepted_count)

@@ -211,6 +211,13 @@ def test_batch_waits_for_an_overloaded_leader():
     assert [request.payload for request in leader.attempts] == commands
 
 
+def test_batch_waits_when_the_library_refuses_a_submit_with_queue_full():
+    leader = ScriptedLeader(OK)  # It gets only the headers, since it echoes each payload as the result.
+    commands = [bytes(4096)] * 512  # Twice the library's payload pool.
+    with serve_node(lambda frame: leader(frame[:32])) as node, Client(make_config(node), window_size=512) as client:
+        assert {completion.status for completion in client.execute_commands(commands, timeout_s=TIMEOUT_S)} == {OK}
+
+
 def test_redirect_leaves_no_outcome_unknown():
     with serve_node(ScriptedLeader(*[NOT_LEADER] * 50, BUSY)) as node, Client(make_config(node)) as client:
         assert {completion.status for completion in client.execute_commands([b"a"] * 50)} == {BUSY}

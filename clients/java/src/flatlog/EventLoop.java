@@ -43,7 +43,7 @@ public final class EventLoop implements AutoCloseable {
     long timeoutNanos = Native.requirePositive("timeout", options.timeout());
     ByteBuffer error = Native.allocateError();
     long handle = Native.openClient(Native.encodeString(configPath), Native.encodeString(options.certificateName()),
-        timeoutNanos, options.windowSize(), error);
+        timeoutNanos, options.windowSize(), options.waitInOverload(), error);
     if (handle == 0) {
       throw Native.decodeError(error);
     }

@@ -40,7 +40,8 @@ final class Native {
   private Native() {}
 
   static native long openClient(
-      byte[] configPath, byte[] certificateName, long connectTimeoutNanos, int windowSize, ByteBuffer error);
+      byte[] configPath, byte[] certificateName, long connectTimeoutNanos, int windowSize, boolean waitInOverload,
+      ByteBuffer error);
 
   static native int submitRequest(
       long handle, byte[] payload, int offset, int length, long token, long timeoutNanos, int flags);
