@@ -36,9 +36,10 @@ start_cluster() {
   local flatlog=$1 state_machine=$2 id
   shift 2
   rm -rf cluster
+  # With the default disk_stall_timeout_ms, one fsync of 200 ms on a loaded host would get a command refused.
   "$flatlog" init --directory cluster --replicas 3 --base-port 0 --set "state_machine=$state_machine" \
     --set "marker_directory=$marker_directory" --set allow_volatile_storage=true --set thread_mode=compact \
-    --set segment_size_mib=32 --set ring_size_mib=32 > /dev/null
+    --set segment_size_mib=32 --set ring_size_mib=32 --set disk_stall_timeout_ms=600000 > /dev/null
   for id in 1 2 3; do
     "$flatlog" format --config cluster/cluster.toml --replica $id > /dev/null
     "${@//%i/$id}" &> "cluster/$id.log" &

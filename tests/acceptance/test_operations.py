@@ -13,11 +13,13 @@ from typing import Any
 
 import pytest
 
-from campaign import SETTINGS
+from campaign import SETTINGS as CAMPAIGN_SETTINGS
 from local_cluster import EXECUTABLE, TIMEOUT_S, LocalCluster, create_cluster
 from nemesis import Nemesis
 from recorder import Recorder
 
+# With the default, one fsync of 200 ms on a loaded host would get a deposit refused.
+SETTINGS = CAMPAIGN_SETTINGS | {"disk_stall_timeout_ms": 600_000}
 DEPOSIT = ("ledger", "deposit", "--account=1", "--amount=5")
 
 

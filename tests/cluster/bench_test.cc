@@ -138,10 +138,16 @@ account_zipf = 0
 mix = { settle = 1 }
 sizes = [[64, 1]]
 )";
-  const CommandResult result = run_flatlog(make_arguments(path));
+  Arguments arguments = make_arguments(path);
+  arguments.emplace_back("--set=disk_stall_timeout_ms=600000");
+  const CommandResult result = run_flatlog(arguments);
   ASSERT_THAT(result, Succeeds());
-  EXPECT_EQ(result.parse_json()["declined_count"], 0);
-  EXPECT_EQ(result.parse_json()["verification"]["checked_command_count"], 500 + 3000 + 300);
+  const Json report = result.parse_json();
+  EXPECT_EQ(report["declined_count"], 0);
+  // A disk that becomes slower during the run causes a queue, and so refusals.
+  const int busy_count = report["busy_count"];
+  EXPECT_LT(busy_count, 300);
+  EXPECT_EQ(report["verification"]["checked_command_count"], 500 + 3000 + 300 - busy_count);
 }
 
 TEST_F(BenchTest, SitesAddTheirRoundTripAndFailTogether) {

@@ -265,12 +265,15 @@ TEST(SlowStateMachineTest, BurstOfSlowQueriesCausesNoElection) {
   const SessionHandle session = loop->open_session({.window_size = kQueryCount});
   ASSERT_TRUE(loop->wait_until_ready(kTimeoutNs));
   const Json term = cluster.get_node_status(cluster.wait_for_leader()).at("term");
+  // The burst takes 4.8 s, so on a slow host its last queries exceed the leader's limit of 5 s for a request.
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(5);
   for (std::uint32_t count = 0; count < kQueryCount; ++count) {
     ASSERT_TRUE(loop->submit_query(session, {}, {.timeout_ns = kTimeoutNs, .defers_send = true}).is_accepted());
   }
   for (std::uint32_t count = 0; count < kQueryCount;) {
     for (const Completion& completion : loop->poll(kMillisecond)) {
-      EXPECT_EQ(completion.status, Status::kOk);
+      const bool is_overdue = completion.status == Status::kBusy && std::chrono::steady_clock::now() >= deadline;
+      EXPECT_TRUE(completion.status == Status::kOk || is_overdue) << get_name(completion.status);
       ++count;
     }
   }

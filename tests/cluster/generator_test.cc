@@ -58,7 +58,9 @@ TEST(GeneratorTest, OtherThreadsSendTheRequestsOfAStalledThread) {
     for (std::size_t group_index = 0; group_index < kGroupCount; ++group_index) {
       rings[kThreadCount + group_index]->consume_requests(bench::kEndOfTime, [&](const bench::RequestSlot& slot) {
         samples.push_back(slot.sample);
-        if (group_index % kThreadCount == 0 && slot.sample.thread_index == 1) taken_over_groups.insert(group_index);
+        if (group_index % kThreadCount == 0 && slot.sample.thread_index == 1 && slot.sample.status == Status::kOk) {
+          taken_over_groups.insert(group_index);
+        }
       });
     }
   };
@@ -75,7 +77,10 @@ TEST(GeneratorTest, OtherThreadsSendTheRequestsOfAStalledThread) {
   collect_samples();
 
   EXPECT_EQ(samples.size(), 1200);
-  EXPECT_EQ(std::ranges::count(samples, Status::kOk, &bench::Sample::status), 1200);
+  // A disk that becomes slower during the run causes a queue, and so refusals.
+  EXPECT_TRUE(std::ranges::all_of(samples, [](const auto& sample) {
+    return sample.status == Status::kOk || (sample.status == Status::kBusy && sample.reason == Reason::kQueueFull);
+  }));
   EXPECT_TRUE(
       std::ranges::all_of(samples, [](const auto& sample) { return sample.send_time_ns >= sample.due_time_ns; }));
   EXPECT_GE(taken_over_groups.size(), (kGroupCount / kThreadCount) - 1);

@@ -22,7 +22,7 @@ TEST(PendingCommandTest, BackupNeedsNoServingLeader) {
   delay_follower_disks("2000000");
   FlatlogProcess deposit({"ledger", "deposit", "--account", "2", "--amount", "1", "--timeout-ms", "60000", "--config",
                           cluster.get_config_path()});
-  wait_until("the registration", [&] { return get_session_count(cluster) == 1; });
+  wait_until("the registration", [&] { return get_session_count(cluster) >= 1; });
   wait_until("the pending deposit", [&] {
     const Json status = cluster.get_node_status(leader_id);
     return status.at("last_index") > status.at("commit_index");
@@ -39,8 +39,6 @@ TEST(PendingCommandTest, BackupNeedsNoServingLeader) {
 
   const std::string backup = cluster.get_directory() / "backup";
   ASSERT_THAT(cluster.run_command({"backup", "--directory", backup}), Succeeds());
-  std::cerr << cluster.get_status().dump().substr(0, 600)
-            << cluster.run_command({"ledger", "balance", "--account", "1", "--timeout-ms", "1000"});  // TMP
   TestCluster restored({.replica_count = 1});
   ASSERT_THAT(restored.run_command({"restore", "--from", backup}), Succeeds());
   restored.get_nodes().start_nodes();

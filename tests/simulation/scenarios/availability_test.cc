@@ -166,14 +166,17 @@ TEST_F(AvailabilityScenario, SmallRingsCommitWhatALeaderWithALargeRingAdmitted) 
   while (clients.size() < 8) clients.push_back(&get_cluster().add_client());
   advance_time(100 * kMillisecond);
   crash_nodes({2, 3});
-  for (std::size_t count = 0; count < 60; ++count) {
-    clients[count % clients.size()]->submit_command(kMaxCommandBytes);
+  std::vector<CommandId> ids;
+  while (ids.size() < 60) {
+    ids.push_back(clients[ids.size() % clients.size()]->submit_command(kMaxCommandBytes));
     advance_time(kMillisecond / 2);
   }
   advance_time(kSecond);
   start_nodes({2, 3});
   elect_leader(1);
   wait_for_leader();
+  // Their retries fill the limit on uncommitted entries, so a further command could get kRingFull.
+  for (const CommandId id : ids) wait_for_outcome(id);
   converge_cluster();
   crash_nodes({2, 3});
   start_nodes({2, 3});
