@@ -43,21 +43,22 @@ An independent model tester compared the first version with 0.4.0, on three repl
 | A gateway beside a caller with 4,000 requests in flight | 91% refused, which shortened nothing | A session judges only the wait outside the log, and the leader states no target below 12 connections | None refused |
 | Four sessions at twice the capacity, which needs a deep pipeline | 12,000/s; 0.4.0 had 20,700 | The same | 16,200 and 20,600 |
 | A burst after an overload and a pause | 188 of 200 refused | The limit ends after 200 ms without requests | None |
-| 200 sessions of the 0.4.0 library at twice the capacity | p50 280 to 740; 0.4.0 had 25 | From 12 connections on, the leader refuses as soon as a queue stands | 90 |
+| 200 sessions of the 0.4.0 library at twice the capacity | p50 280 to 740; 0.4.0 had 25 | From 12 connections on, the leader refuses as soon as a queue stands | 90; the tester measured 300 to 1,170 |
 | 600 mostly idle sessions, and commands of 5 ms | p99 up to 4,000; 0.4.0 had 450 | The same | 800 to 970 |
+| Then, one session with queries of 50 | No `ok` for 8 s | A wait above 400 in the leader counts for the session too | See `OverloadControllerSlowQueriesTest` |
 
 So the count of 12 connections remains, but decides only how soon refusals begin. **Tried and reverted:** starting a limit at the value for the target. It shortened a surge's
 second 100 ms from 26 to 14, and made every false start refuse at once.
 
 ## Results
 
-The surge has 2 s at 1,000,000/s and then 4 s at 3,000,000/s. The versions alternated on a noisy host, and each run of the new one is of another step before the tester's changes.
+The surge has 2 s at 1,000,000/s and then 4 s at 3,000,000/s. The versions alternated on a noisy host, and each run of the new one is of a later step. Only the last has the tester's changes, and the last of 0.4.0 had 6 s of steal.
 
 | Case | 0.4.0 | This design |
 |---|---|---|
-| 3,000,000/s: millions committed per second | 1.61, 1.39, 1.29 | 1.47, 1.61 |
-| p99 of `ok` | 15, 18, 18 | 45, 38 |
-| The same in single seconds after the first | 9 to 15 | 12 to 19 |
+| 3,000,000/s: millions committed per second | 1.61, 1.39, 1.29, 1.13 | 1.47, 1.61, 1.53 |
+| p99 of `ok` | 15, 18, 18, 66 | 45, 38, 32 |
+| The same in single seconds after the first | 9 to 16 | 12 to 19 |
 | 160,000/s behind a link of 400 Mbit/s with a buffer of 200: thousands per second after the first | 85 to 131 | 124 to 136 |
 | p99 in the first second; in later ones | 310; 28 to 375 | 550; 21 to 66 |
 

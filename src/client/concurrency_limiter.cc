@@ -21,6 +21,8 @@ constexpr Nanoseconds kMaxScarceDurationNs = kSecond;
 constexpr int kMaxTrialCount = 4;  // Each multiplies that time by 4.
 // While the delay is near the target, the limit lasts this long after a refusal.
 constexpr Nanoseconds kLimitDurationNs = kSecond;
+// A longer wait in the leader counts nevertheless, because a leader with few requests is slow to see a growth.
+constexpr Nanoseconds kMaxIgnoredDelayNs = 400 * kMillisecond;
 constexpr Nanoseconds kMaxStallNs = kSecond;
 
 }  // namespace
@@ -82,8 +84,10 @@ void ConcurrencyLimiter::record_completion(Nanoseconds delay_ns, const LeaderDel
   const bool is_after_stall = 2 * (now_ns - completion_time_ns_) > delay_ns;
   // Only the leader can tell whether its queue is an overload, or the full window of another caller.
   monitor_.record_path_delay(delay_ns);
-  path_delay_ns_ = std::min(
-      std::max<Nanoseconds>(delay_ns - leader_delay.admitted_ns, 0) + monitor_.get_unloaded_delay_ns() / 2, delay_ns);
+  path_delay_ns_ =
+      std::min(std::max<Nanoseconds>(delay_ns - std::min(leader_delay.admitted_ns, kMaxIgnoredDelayNs), 0) +
+                   monitor_.get_unloaded_delay_ns() / 2,
+               delay_ns);
   monitor_.record_completions(now_ns, path_delay_ns_, 1);
   delay_ns_ = delay_ns;
   completion_time_ns_ = now_ns;

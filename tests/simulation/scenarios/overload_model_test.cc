@@ -455,6 +455,13 @@ TEST(OverloadControllerSlowQueriesTest, WaitIsBoundedForAnyNumberOfGateways) {
   }
 }
 
+TEST(OverloadControllerSlowQueriesTest, WaitOfOneGatewayAtALowRateIsBounded) {
+  OverloadModel model(2);
+  model.conditions = {.offered_rate = 40, .query_fraction = 1, .query_capacity = 20};
+  EXPECT_LE(model.run_for(10 * kSecond).ok_p99_ns, 1500 * kMillisecond);
+  EXPECT_GE(model.run_for(10 * kSecond).goodput, 18);
+}
+
 TEST(OverloadControllerFewGatewaysTest, PipeliningWithFullWindowsIsNotRefused) {
   for (const std::size_t gateway_count : {1, 8, 10}) {
     for (const std::size_t window_size : {256, 1024, 16'384}) {
