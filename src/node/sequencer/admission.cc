@@ -26,6 +26,7 @@ Admission::Admission(const ReplicaView& replica, InjectedFaults& faults, const C
       connections_(queues.connections),
       evictor_(state.get_sessions(), connections_, 2 * replica.config.election_timeout_ns,
                replica.config.session_timeout_ns, arena),
+      waiting_registrations_(arena, kMaxWaitingRegistrationCount),
       overload_(arena, queues.channel_slot_count),
       queue_target_(queues.queue_target) {}
 
@@ -76,7 +77,7 @@ std::size_t Admission::admit_requests(Nanoseconds now_ns, Index durable_index, I
   durable_index_ = durable_index;
   if (overload_term_ == 0) update_wall_clock_lag();  // So that it precedes the first command.
   evictor_.begin_cycle();
-  std::size_t request_count = 0;
+  std::size_t request_count = waiting_registrations_.empty() ? 0 : admit_waiting_registrations();
   queue_limit_ = groups_per_channel_ * kGroupSize;
   if (ramps_up) queue_limit_ = std::min(queue_limit_, kMinQueueLimit + previous_queue_count_ * 5 / 4);
   std::size_t max_queue_count = 0;
@@ -440,24 +441,51 @@ bool Admission::is_in_flight(const Session& session, Sequence sequence) const {
 }
 
 void Admission::admit_registration(const Requester& requester, std::uint64_t identity, const RegisterRequest& request) {
-  const ClusterSettings& settings = state_.get_settings();
   if (request.window_size == 0 || request.window_size > kMaxWindowSize ||
-      SessionTable::round_window_size(request.window_size) > settings.max_window_slots) {
+      SessionTable::round_window_size(request.window_size) > state_.get_settings().max_window_slots) {
     return replies_.send_reply(requester, Status::kInvalidRequest, Reason::kWindowSizeOutOfRange);
   }
-  refresh_registrations();
   const SessionRegistration registration{
       identity, static_cast<std::uint32_t>(SessionTable::round_window_size(request.window_size)),
       /*uses_counter=*/1};
+  const bool may_wait = waiting_registrations_.size() < kMaxWaitingRegistrationCount;
+  // It must not take the room that the evictions for an earlier registration have made.
+  if ((may_wait && !waiting_registrations_.empty()) || !try_finish_registration(requester, registration, may_wait)) {
+    waiting_registrations_.push({requester, registration});
+  }
+}
+
+std::size_t Admission::admit_waiting_registrations() {
+  for (std::size_t count = 0; count < kGroupSize && !waiting_registrations_.empty(); ++count) {
+    const auto& [requester, registration] = waiting_registrations_.front();
+    has_group_space_ = false;  // It was checked for an earlier group.
+    if (!is_serving()) {
+      replies_.send_reply(requester, Status::kNotLeader);
+    } else if (!try_finish_registration(requester, registration, /*may_wait=*/true)) {
+      break;
+    }
+    waiting_registrations_.pop();
+  }
+  return 1;
+}
+
+bool Admission::try_finish_registration(const Requester& requester, const SessionRegistration& registration,
+                                        bool may_wait) {
+  const ClusterSettings& settings = state_.get_settings();
+  refresh_registrations();
   while (registrations_.session_count >= settings.max_sessions ||
          registrations_.window_slot_count + registration.window_size > settings.max_window_slots) {
-    if (!evict_session()) return replies_.send_reply(requester, Status::kBusy, Reason::kSessionsFull);
+    if (evict_session()) continue;
+    if (may_wait && evictor_.is_scanning() && check_space(0) == Reason::kNone) return false;
+    replies_.send_reply(requester, Status::kBusy, Reason::kSessionsFull);
+    return true;
   }
-  if (!reserve_space(requester, sizeof(registration))) return;
+  if (!reserve_space(requester, sizeof(registration))) return true;
   registrations_.last_index = append_registration(registration);
   ++registrations_.session_count;
   registrations_.window_slot_count += registration.window_size;
   defer_appended(requester, registrations_.last_index);
+  return true;
 }
 
 bool Admission::reserve_space(const Requester& requester, std::size_t payload_size_bytes) {

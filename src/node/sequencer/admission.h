@@ -43,6 +43,12 @@ class Admission {
  private:
   static constexpr std::size_t kGroupSize = 32;  // Requests whose cache misses overlap, and that share one space check.
   static constexpr std::size_t kMinQueueLimit = 4;
+  static constexpr std::size_t kMaxWaitingRegistrationCount = 4096;
+
+  struct WaitingRegistration {
+    Requester requester;
+    SessionRegistration registration;
+  };
 
   std::size_t admit_from_queue(RecordQueue& queue);
   // Precondition: `queue` has a record.
@@ -67,6 +73,11 @@ class Admission {
   [[nodiscard]] bool has_required_role(const Requester& requester, Bytes command) const;
   [[nodiscard]] bool is_in_flight(const Session& session, Sequence sequence) const;
   void admit_registration(const Requester& requester, std::uint64_t identity, const RegisterRequest& request);
+  // Precondition: a registration waits. Returns a work count.
+  std::size_t admit_waiting_registrations();
+  // Appends or refuses `registration`. With `may_wait`, returns false instead while it needs the evictor's scan to go
+  // on.
+  bool try_finish_registration(const Requester& requester, const SessionRegistration& registration, bool may_wait);
   void admit_member_request(const Requester& requester, const MemberRequest& request);
   void admit_wall_clock_request(const Requester& requester, const WallClockRequest& request);
   void admit_drain_request(const Requester& requester, const DrainRequest& request);
@@ -135,6 +146,7 @@ class Admission {
   RequestOrderer orderer_;
   ConnectionTable& connections_;
   SessionEvictor evictor_;
+  FixedQueue<WaitingRegistration> waiting_registrations_;  // For the evictor's scan.
   OverloadController overload_;
   SharedQueueTarget& queue_target_;
   Term skip_term_ = 0;                   // In which this replica last made the SessionCounter skip numbers.

@@ -41,7 +41,7 @@ class SessionEvictor {
   void record_not_serving(Nanoseconds now_ns) { not_serving_time_ns_ = now_ns; }
   [[nodiscard]] Nanoseconds get_not_serving_time() const { return not_serving_time_ns_; }
 
-  // Returns null if no abandoned session is found in this cycle; the scan then continues for the client's retry. Calls
+  // Returns null if no abandoned session is found in this cycle; is_scanning tells whether to ask again. Calls
   // `adopt_session` on each session before it reads the leader's view.
   template <typename AdoptSession>
   Session* find_abandoned_session(Nanoseconds now_ns, const AdoptSession& adopt_session) {

@@ -123,15 +123,38 @@ class LargeSessionTableScenario : public Scenario {
   ClusterOptions options_{.replica_count = 1};
 };
 
-TEST_F(LargeSessionTableScenario, RetriedRegistrationEvictsTheOnlyAbandonedSession) {
+TEST_F(LargeSessionTableScenario, RegistrationEvictsTheOnlyAbandonedSession) {
   start_with_timeout(600 * kSecond);
   RawClient client(get_cluster(), 1);
   register_sessions(client, kSessionCount - 2);
   ASSERT_NE(RawClient(get_cluster(), 1).register_session(), 0);
   advance_time(3 * options_.config.election_timeout_ns);
-  EXPECT_EQ(client.register_session(), 0);
-  advance_time(100 * kMillisecond);
   EXPECT_NE(client.register_session(), 0);
+  EXPECT_EQ(client.register_session(), 0);
+}
+
+TEST_F(LargeSessionTableScenario, EachConcurrentRegistrationGetsASessionOrARefusal) {
+  constexpr std::size_t kAbandonedCount = 40;
+  constexpr std::size_t kRequestCount = 100;
+  start_with_timeout(600 * kSecond);
+  RawClient client(get_cluster(), 1);
+  register_sessions(client, kSessionCount - 1 - kAbandonedCount);
+  {
+    RawClient crashed_client(get_cluster(), 1);
+    register_sessions(crashed_client, kAbandonedCount);
+  }
+  advance_time(3 * options_.config.election_timeout_ns);
+  for (std::size_t count = 0; count < kRequestCount; ++count) {
+    client.send_request(RequestType::kRegisterSession, {}, view_bytes(RegisterRequest{.window_size = 64}));
+  }
+  std::size_t refusal_count = 0;
+  for (std::size_t count = 0; count < kRequestCount; ++count) {
+    const ReplyHeader header = client.receive_reply().header;
+    if (header.status == Status::kOk) continue;
+    EXPECT_EQ(header.reason, Reason::kSessionsFull);
+    ++refusal_count;
+  }
+  EXPECT_EQ(refusal_count, kRequestCount - kAbandonedCount);
 }
 
 TEST_F(LargeSessionTableScenario, ExpiryKeepsPaceWithAShortTimeout) {
