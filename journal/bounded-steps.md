@@ -75,3 +75,39 @@ samples each hot CPU every 250 µs, and missing samples show that the CPU did no
 sender's CPU takes the arrival time before it queues the datagram, so the generator's CPUs are now sampled too. In the next
 run, with 17 s of steal time in 17 s, pauses covered 13 of 14 slow commits, and 48% of the last one. On so noisy a host a
 pause can coincide with a stall of flatlog's own; the script is meant for a quiet one.
+
+## The peak for ten minutes
+
+One run of 76eceb21 had **600 s of load, not 900**, on an otherwise idle virtual machine with 32 cores, with the script's
+other defaults. A time limit ended the verification at 89%, so the run is **not verified**, and has no percentiles and no
+`hot_path_*` counters. There is no baseline: a run of c6d25015 with 100 s of load was ended before it had listed anything.
+
+None of the 180,601,826 requests, warmup included, was a miss. **The goal of no unexplained commit above 1 ms is missed.**
+A row counts the seconds that had such a commit with that cause.
+
+| Cause in `flatlog stalls` | The host explains it | Unexplained |
+|---|---|---|
+| `apply_backlog` | 0 | 172 |
+| `leader_pause` | 47 | 105 |
+| `peer_network` | 1 | 81 |
+| `leader_queue` | 22 | 39 |
+| `follower_pause`, `disk`, `client_network` | 5 | 2 |
+| All | 75 | 399 |
+
+The five slowest, of 8.8 to 17.3 ms, were the host's. The slowest unexplained ones took 7.7, 7.1 and 4.9 ms. Only the 39
+slowest unexplained ones, down to 2.3 ms, were read, each with the most frequent function of four CPUs. All of them were
+`leader_pause` or `leader_queue`. Where the leader's sequencer was among those CPUs, it mostly ran `admit_group`,
+`CardLedger::apply_*` or `prefetch_requests`, and never a scan. They were spread over the interval of the session storms, and 22 of
+them were in the last third of the run.
+
+The cause is not established. A likely one is a sequencer with too little spare time: below `high_rate_entries_per_s` it
+applies every command itself, here to tables of several GiB, while perf interrupts it 4,000 times per second. Runs
+without perf, and with `--set high_rate_entries_per_s=200000`, would tell.
+
+A second perf recorded each page fault and context switch on the hot CPUs. It showed no fault of a hot thread. It showed
+90 switches (73 of `disk-log`, 16 of `hot-sequencer`, 1 of `hot-client-2`) without call stacks, so blocking cannot be told from
+preemption. `ksoftirqd` and `rcu_preempt` did run on those CPUs.
+
+The first attempt at this length did not start: `flatlog bench` added up the connections of all session storms, and asked
+for 58,384 file descriptors. It now counts those that start within a minute. The verification is slower than the load, and
+had an estimated 240 s left after it.
