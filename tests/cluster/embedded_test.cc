@@ -125,7 +125,8 @@ std::vector<std::byte> make_pattern(std::size_t size_bytes, std::uint64_t counte
   return bytes;
 }
 
-// Submits a query for each size at once, and returns the number of those that got kBusy.
+// Submits a query for each size at once, and returns the number of those that got kBusy from the leader. Unless
+// `session` has waits_in_overload, the library can refuse a part of the burst on a loaded host.
 std::size_t query_patterns(
     EventLoop& loop, SessionHandle session, const std::vector<std::size_t>& sizes, std::uint64_t counter,
     const std::function<void()>& after_submit = [] {}) {
@@ -174,7 +175,7 @@ TEST(LongQueryTest, ResultsOfEverySizeArriveWholeAlsoAfterAFailover) {
 
   Client client(cluster.get_config_path());
   const auto loop = client.create_event_loop({.max_requests = 256, .payload_pool_bytes = kMebibyte});
-  const SessionHandle session = loop->open_session();
+  const SessionHandle session = loop->open_session({.waits_in_overload = true});
   std::vector<std::size_t> sizes;
   for (int count = 0; count < 20; ++count) sizes.insert(sizes.end(), {0, 64, 65, 508, 4000, 65'535, 65'536, 8});
   EXPECT_EQ(query_patterns(*loop, session, sizes, 1), 0);
@@ -188,7 +189,7 @@ TEST(LongQueryTest, EmptyPoolGivesBusyAndRecovers) {
   cluster.create_cluster(kVersion1);
   Client client(cluster.get_config_path());
   const auto loop = client.create_event_loop({.max_requests = 256, .payload_pool_bytes = kMebibyte});
-  const SessionHandle session = loop->open_session();
+  const SessionHandle session = loop->open_session({.waits_in_overload = true});
   const std::vector<std::size_t> sizes(100, kMaxQueryResultBytes);
   wait_until("a busy reply", [&] { return query_patterns(*loop, session, sizes, 0) > 0; });
   // A client that leaves must not keep buffers.

@@ -200,7 +200,9 @@ func TestCardCodingAllocatesNothing(t *testing.T) {
 }
 
 func TestCloseFinishesTheCallsInProgress(t *testing.T) {
-	client := openClient(t, options)
+	bulkOptions := options
+	bulkOptions.WaitInOverload = true // On a loaded host, the burst can exceed the library's limit.
+	client := openClient(t, bulkOptions)
 	var calls []*flatlog.Call
 	for len(calls) < 100 {
 		calls = append(calls, client.SubmitLedger(ctx, makeDeposit(3)))

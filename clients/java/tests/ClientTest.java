@@ -48,6 +48,8 @@ public final class ClientTest {
   private static final Path CONFIG_PATH = Path.of(System.getenv("FLATLOG_CONFIG"));
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final ClientOptions OPTIONS = ClientOptions.DEFAULT.withTimeout(TIMEOUT);
+  // On a loaded host, a burst can exceed the library's limit.
+  private static final ClientOptions BULK_OPTIONS = OPTIONS.withWaitInOverload(true);
   private static final LedgerId NO_ID = new LedgerId(0, 0);
 
   private ClientTest() {}
@@ -181,7 +183,7 @@ public final class ClientTest {
 
   private static void testPollSendsQueuedCommandsInTheMiddleOfABatch(Ledger ledger) throws Exception {
     byte[] deposit = LedgerRequest.deposit(NO_ID, 77, 1).encode();
-    try (EventLoop loop = EventLoop.open(CONFIG_PATH, OPTIONS)) {
+    try (EventLoop loop = EventLoop.open(CONFIG_PATH, BULK_OPTIONS)) {
       for (int count = 0; count < 100; count++) {
         loop.queueCommand(count, deposit, 0, deposit.length);
       }
@@ -205,7 +207,7 @@ public final class ClientTest {
   }
 
   private static void testCloseFinishesTheRequestsInProgress() throws Exception {
-    Client client = Client.open(CONFIG_PATH, OPTIONS);
+    Client client = Client.open(CONFIG_PATH, BULK_OPTIONS);
     List<CompletableFuture<Completion>> futures = new ArrayList<>();
     while (futures.size() < 100) {
       futures.add(client.submitCommand(LedgerRequest.deposit(NO_ID, 3, 1).encode()));
