@@ -16,6 +16,19 @@ constexpr Nanoseconds kMinRetryIntervalNs = 10 * kMillisecond;
 constexpr Nanoseconds kMaxRetryIntervalNs = 10 * kSecond;
 constexpr int kResponseHeartbeatCount = 2;
 constexpr int kWriteDelayGainDivisor = 16;
+constexpr int kJitterFactor = 8;
+
+// A change of route resends the entries in flight, which prolongs the queue of a saturated link. So a route changes
+// only for a delay beyond the jitter, which grows with the delay of the fastest route.
+template <typename Routes>
+Nanoseconds estimate_jitter_ns(const RaftContext& context, const Routes& routes) {
+  Nanoseconds delay_ns = 0;
+  for (const Peer* peer : context.peers.get_others()) {
+    const Nanoseconds route_delay_ns = routes[context.peers.get_slot_index(*peer)].write_delay_ns;
+    if (delay_ns == 0 || (route_delay_ns != 0 && route_delay_ns < delay_ns)) delay_ns = route_delay_ns;
+  }
+  return std::min(kJitterFactor * delay_ns, context.options.election_timeout_ns * 3 / 4);
+}
 
 }  // namespace
 
@@ -64,7 +77,8 @@ void RelayPlanner::detect_relay_failure(const Peer& peer, const AppendResponse& 
   const AppendPacer& relay_pacer = get_progress(*route.relay).pacer;
   const Nanoseconds round_trips_ns =
       progress.pacer.get_min_round_trip_ns() + relay_pacer.get_min_round_trip_ns() + relay_pacer.get_queue_delay_ns();
-  const Nanoseconds timeout_ns = context_.options.heartbeat_interval_ns + 2 * round_trips_ns;
+  const Nanoseconds timeout_ns =
+      context_.options.heartbeat_interval_ns + 2 * round_trips_ns + estimate_jitter_ns(context_, routes_);
   if (now_ns - route.stall_start_ns < timeout_ns) return;
   const bool is_persistent = now_ns - route.failure_ns < 2 * route.retry_interval_ns + 8 * timeout_ns;
   route.retry_interval_ns =
@@ -79,8 +93,8 @@ void RelayPlanner::detect_relay_failure(const Peer& peer, const AppendResponse& 
 
 bool RelayPlanner::is_responding(const Peer& peer) const {
   const Progress& progress = get_progress(peer);
-  const Nanoseconds timeout_ns =
-      kResponseHeartbeatCount * context_.options.heartbeat_interval_ns + progress.pacer.get_min_round_trip_ns();
+  const Nanoseconds timeout_ns = kResponseHeartbeatCount * context_.options.heartbeat_interval_ns +
+                                 progress.pacer.get_min_round_trip_ns() + estimate_jitter_ns(context_, routes_);
   return progress.last_response_ns != 0 && context_.now_ns - progress.last_response_ns <= timeout_ns &&
          !progress.is_fetching;
 }
@@ -158,7 +172,7 @@ Nanoseconds RelayPlanner::get_rank_delay_ns(const Peer& peer) const {
   const Route& route = get_route(peer);
   const Nanoseconds delay_ns =
       std::max(route.write_delay_ns, route.sample_index ? context_.now_ns - route.sample_start_ns : 0);
-  return route.relay == nullptr ? delay_ns : 2 * delay_ns;
+  return route.relay == nullptr ? delay_ns : 2 * delay_ns + estimate_jitter_ns(context_, routes_);
 }
 
 PerPeer<bool> RelayPlanner::select_fastest_quorum() const {

@@ -127,6 +127,23 @@ TEST_F(RelayScenario, FaultOfOneRelayDoesNotInterruptCommits) {
   }
 }
 
+TEST_F(RelayScenario, JitterOfASlowNetworkChangesNoRoute) {
+  start_observed_cluster();
+  get_network().set_host_delay(1, 5 * kMillisecond);
+  offer_load(500 * kMillisecond);
+  const ReplicaIds relay_ids = list_direct_followers();
+  ASSERT_EQ(relay_ids.size(), 2);
+  const std::map<ReplicaId, ReplicaId> expected_sources = entry_sources_;
+  for (const ReplicaIds& paused_ids : {ReplicaIds{relay_ids.front()}, relay_ids, ReplicaIds{2, 3, 4, 5}}) {
+    for (const ReplicaId id : paused_ids) get_node(id).pause_process(30 * kMillisecond);
+    for (int count = 0; count < 200; ++count) {
+      offer_load(kMillisecond);
+      ASSERT_EQ(entry_sources_, expected_sources) << "paused_count=" << paused_ids.size();
+    }
+  }
+  expect_one_leader_and_current_followers();
+}
+
 TEST_F(RelayScenario, LossOfAllRelaysCostsAFewHeartbeatIntervals) {
   start_observed_cluster();
   for (const ReplicaId id : list_direct_followers()) {
