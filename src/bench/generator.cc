@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/gap_trace.h"
 #include "bench/progress.h"
 #include "os/linux_clock.h"
 
@@ -141,17 +140,12 @@ void Generator::run_load(std::size_t thread_index, const std::stop_token& stop) 
     scheduler_.release_group(group_index, 0);
   }
   // Returns whether it ran a group.
-  Nanoseconds now_ns = read_monotonic_ns();
-  const char* label = "loop";
   const auto run_next_group = [&] {
     if (!is_spinning_) {
       run_group(thread_index, thread_index, kIdleWaitNs);
       return true;
     }
-    const Nanoseconds previous_ns = std::exchange(now_ns, read_monotonic_ns());
-    record_gap(previous_ns, now_ns, "generator", label);
-    const std::optional<std::size_t> group_index = scheduler_.acquire_group(thread_index, now_ns);
-    label = group_index ? "group" : "loop";
+    const std::optional<std::size_t> group_index = scheduler_.acquire_group(thread_index, read_monotonic_ns());
     if (group_index) scheduler_.release_group(*group_index, run_group(*group_index, thread_index, 0));
     return group_index.has_value();
   };

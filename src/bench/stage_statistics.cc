@@ -9,7 +9,7 @@ namespace flatlog::bench {
 namespace {
 
 constexpr Nanoseconds kStallWindowNs = 10 * kMillisecond;
-constexpr std::size_t kMaxStallCount = 3000;
+constexpr std::size_t kMaxStallCount = 20;
 
 Json format_split(const StageTimes& times_ns, std::int64_t divisor) {
   Json split = Json::object();

@@ -10,7 +10,6 @@
 #include "base/units.h"
 #include "os/receive_timestamp.h"
 #include "os/socket.h"
-#include "base/time_trace.h"
 
 namespace flatlog {
 namespace {
@@ -91,7 +90,6 @@ std::size_t receive_messages(int socket, std::span<mmsghdr> messages) {
 
 // Returns what sendmmsg does.
 int send_messages(int socket, std::span<mmsghdr> messages) {
-  const trace::Scope scope{trace::kSend};
   const msghdr& first = messages.front().msg_hdr;
   if (messages.size() != 1 || first.msg_controllen != 0) return sendmmsg(socket, messages.data(), messages.size(), 0);
   const ssize_t size_bytes = sendto(socket, first.msg_iov->iov_base, first.msg_iov->iov_len, 0,
@@ -193,12 +191,7 @@ std::size_t UdpSockets::receive_datagrams(std::size_t socket_index, std::span<Da
                                .msg_control = &controls[index],
                                .msg_controllen = sizeof(ReceiveControlBuffer)};
   }
-  const std::size_t count = [&] {
-    trace::Scope scope{trace::kEmptyReceive};
-    const std::size_t result = receive_messages(sockets_[socket_index].get(), std::span(messages).first(datagrams.size()));
-    if (result > 0) scope.activity = trace::kReceive;
-    return result;
-  }();
+  const std::size_t count = receive_messages(sockets_[socket_index].get(), std::span(messages).first(datagrams.size()));
   for (std::size_t index = 0; index < count; ++index) {
     mmsghdr& message = messages[index];
     Datagram& datagram = datagrams[index];

@@ -14,7 +14,6 @@
 
 #include "base/units.h"
 #include "os/receive_timestamp.h"
-#include "base/time_trace.h"
 
 namespace flatlog {
 namespace {
@@ -169,9 +168,7 @@ TransferResult receive_from_socket(int socket, MutableBytes buffer, int flags) {
   iovec data{buffer.data(), buffer.size()};
   TimestampControlBuffer control;
   msghdr message{.msg_iov = &data, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof(control)};
-  trace::Scope scope{trace::kEmptyReceive};
   const ssize_t result = recvmsg(socket, &message, flags);
-  if (result > 0) scope.activity = trace::kReceive;
   if (result < 0) return convert_failure();
   return {.size_bytes = static_cast<std::size_t>(result),
           .is_closed = result == 0 && !buffer.empty(),
@@ -179,7 +176,6 @@ TransferResult receive_from_socket(int socket, MutableBytes buffer, int flags) {
 }
 
 TransferResult send_to_socket(int socket, Bytes bytes) {
-  const trace::Scope scope{trace::kSend};
   const ssize_t result = send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (result < 0) return convert_failure();
   return {.size_bytes = static_cast<std::size_t>(result)};

@@ -3,7 +3,6 @@
 #include <sys/resource.h>
 
 #include <cstdint>
-#include "base/time_trace.h"
 
 namespace flatlog {
 
@@ -29,7 +28,6 @@ class WriteSubmissionScope {
     return static_cast<std::uint64_t>(usage.ru_nvcsw);
   }
 
-  trace::Scope scope_{trace::kSubmit};
   std::uint64_t initial_switch_count_ = read_switch_count();
 };
 

@@ -1,7 +1,6 @@
 #include "raft/replicator.h"
 
 #include "raft/recovery/read_only_follower.h"
-#include "base/time_trace.h"
 
 namespace flatlog {
 namespace {
@@ -40,7 +39,6 @@ void Replicator::reset_progress(const Peer& peer) {
 void Replicator::record_local_progress(std::uint64_t read_round) {
   Progress& local = get_mutable_progress(context_.peers.get_local());
   local.match_index = context_.disk.durable_index;
-  trace::record_index(context_.peers.get_local().id, local.match_index, context_.now_ns);
   if (!context_.disk.has_deleted_file) local.intact_match_index = local.match_index;
   local.last_response_ns = context_.now_ns;
   local.apply_delay.record_applied_index(context_.applied_results.index, context_.log.get_commit_index(),
@@ -58,7 +56,6 @@ void Replicator::handle_response(const Peer& peer, const AppendResponse& respons
   progress.last_response_ns = now_ns;
   progress.received_index = std::max(progress.received_index, response.received_index);
   progress.match_index = std::max(progress.match_index, response.match_index);
-  trace::record_index(peer.id, progress.match_index, now_ns);
   if (response.header.log_space != LogSpace::kFileLost) {
     progress.intact_match_index = std::max(progress.intact_match_index, response.match_index);
   }
@@ -122,7 +119,6 @@ bool Replicator::needs_results(const Progress& progress) const {
 }
 
 void Replicator::send_appends(const Announcement& announcement) {
-  trace::record_index(0, context_.log.get_last_index(), context_.now_ns);
   relay_planner_.update_due_routes();
   // A relay request follows the entries that it names.
   for (const bool is_relayed : {false, true}) {

@@ -1,6 +1,5 @@
 #include "node/sequencer/sequencer.h"
 
-#include "base/gap_trace.h"
 #include "base/logging.h"
 #include "node/snapshot/snapshot_loading.h"
 #include "node/snapshot/snapshot_schedule.h"
@@ -182,10 +181,6 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
       now_ns - std::exchange(poll_time_ns_, now_ns) > kRarePollIntervalNs && leader_term_ != 0 && !parts_.is_embedded;
   const Index previous_last_index = log_.get_last_index();
   const Index previous_durable_index = disk_.durable_index;
-  const Index previous_applied_index = applied_index_;
-  const auto end_phase = [&](int phase) {
-    if (leader_term_ != 0) gap_details[phase] = static_cast<std::int32_t>(parts_.replica.clock.get_monotonic_ns() - now_ns);
-  };
   std::size_t work_count = synchronize_hard_state();
   raft_.begin_cycle(now_ns, read_disk_state(now_ns));
   if (!is_executor_behind()) {
@@ -195,13 +190,8 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   work_count += advance_install();
   track_leadership();
   const bool has_spare_polls = parts_.is_spinning && !is_rate_high_;
-  end_phase(0);
-  gap_details[10] = -static_cast<std::int32_t>(work_count);
   work_count += admission_.admit_requests(now_ns, disk_.durable_index, auditor_.get_confirmed_index(), has_spare_polls);
-  gap_details[10] += static_cast<std::int32_t>(work_count);
-  end_phase(1);
   if (now_ns >= next_timer_ns_ && !parts_.state.is_offloaded()) run_timers(now_ns);
-  end_phase(2);
   raft_.end_cycle();
   track_leadership();
   publish_log();
@@ -209,7 +199,6 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   work_count += parts_.peers.publish_frames(raft_, log_.get_membership());
   parts_.fetch.entries.release_records();
 
-  end_phase(3);
   std::size_t query_count = 0;
   // A follower's thread also runs the log writer, so it lets the next write start first.
   const bool is_write_due = log_.get_last_index() > previous_last_index || disk_.durable_index > previous_durable_index;
@@ -230,7 +219,6 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   }
   raft_.report_awaiting_results(replies_.awaits_results());
   replies_.publish_replies();
-  end_phase(4);
   if (!is_installing_ && !parts_.state.is_offloaded()) {
     if (parts_.snapshot_source != nullptr) parts_.snapshot_source->serve_snapshotter();
     if (offloads && applied_index_ < log_.get_commit_index() && now_ns < next_timer_ns_) {
@@ -238,7 +226,6 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
       ++work_count;
     }
   }
-  end_phase(5);
   work_count += publish_notice();
   // The cache misses of uncommitted entries overlap with their replication.
   if (applies_entries && !offloads && log_.get_last_index() >= prefetched_index_ + kMinPrefetchCount)
@@ -250,9 +237,6 @@ std::size_t Sequencer::poll(Nanoseconds now_ns) {
   const bool is_idle = status_.is_serving != 0 && !is_saving_hard_state_ && applied_index_ == log_.get_commit_index() &&
                        query_count == 0;
   poll_schedule_.record_poll(now_ns, is_idle, parts_.replica.clock);
-  end_phase(6);
-  gap_details[8] = static_cast<std::int32_t>(log_.get_last_index() - previous_last_index);
-  gap_details[9] = static_cast<std::int32_t>(applied_index_ - previous_applied_index);
   polled_durable_index_.store(disk_.durable_index, std::memory_order_relaxed);
   polled_applied_index_.store(applied_index_, std::memory_order_relaxed);
   return work_count + query_count;
