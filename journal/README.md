@@ -23,6 +23,7 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 - [Delay that the host adds](host-jitter.md)
 - [Instruments for a tail of 250 µs](instruments.md)
 - [The peak on separate machines](separate-machines.md)
+- [Overload on separate machines](overload-on-separate-machines.md)
 - [Scale and separate machines](scale.md)
 - [The runs of 0.1 on separate machines](scale-runs.md)
 - [Telling an overload from a stall or a slower path](overload-detection.md)

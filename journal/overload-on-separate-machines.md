@@ -10,3 +10,81 @@ The question: with separate gateways (2,000 sessions, the peak's mix, TLS and du
 3. is there no election?
 
 The smallest cluster that answers it is that of the earlier runs: five voters with 8 cores, and four gateway machines with 4, since two saturated.
+
+**Answer: no, no and yes.** The median wait fell to about a fifth and the goodput rose by a sixth, but p99 is still 0.6 to 4.7 s, and single seconds commit 63 to 79%.
+
+## Method
+
+Each gateway ran `flatlog bench --config` with 500 sessions and a quarter of the rate. The network is tunnelled through one thread per machine, with an MTU of 60,000 bytes and a round trip of
+2 to 3 ms. Speeds vary between runs, and processors by up to a factor of 2: the hypervisor took from 0 to 4.6 of the leader's 8 cores in single seconds. The gateways started up to 3 s apart,
+and each one's verifier streams the whole log from a follower, which loads the relays. Times are in ms, as the range over the gateways. Commits per second are the leader's count, without the 2% of reads.
+
+The sustained rate has no sharp limit. In one ramp, 120,000, 150,000, 180,000, 210,000 and 240,000/s had 0.3, 0.7, 5, 5 and 30% refusals. The runs take 150,000/s, at which **neither
+version is free of refusals.** The bare `replication_probe`, with one command per datagram, answered 69,000/s of that rate, at a p99 of 2 to 3.5 s. On the first cluster it answered 74,000 of 100,000, and 89,000 of 301,000.
+
+## Result
+
+150,000/s for 10 s, then 300,000/s, then 150,000/s for 10 s, in this order on one cluster. The overload lasted 60 s after the changes (d07f5dab), and 30 s before them, which favors the old version.
+All six runs verified, and none had an election.
+
+| Version | Sustained: p99; refused | Overload: `ok` per second | p50 | p99 | Over the sustained p99 | Worst second, of 150,000 | Refused in the next 10 s |
+|---|---|---|---|---|---|---|---|
+| Before | 63 to 154; 0.2% | 151,000 | 266 to 646 | 2,282 to 3,657 | 15 to 43 times | 60% | 2.0% |
+| After | 78 to 281; 0.4% | 178,000 | 69 to 76 | 612 to 3,154 | 3.3 to 37 | 71% | 6.9% |
+| Before | 91 to 165; none | 170,000 | 275 to 430 | 2,483 to 5,033 | 17 to 38 | 47% | 4.8% |
+| After | 120 to 338; 0.8% | 186,000 | 72 to 83 | 738 to 4,731 | 2.2 to 33 | 79% | 3.5% |
+| Before | 169 to 482; 1.6% | 162,000 | 298 to 384 | 2,382 to 3,473 | 5 to 21 | 77% | 6.9% |
+| After | 79 to 196; 0.1% | 199,000 | 67 to 83 | 877 to 2,668 | 7 to 28 | 63% | 4.9% |
+
+After the overload, refusals fall to about 1% within 5 s, and do not end. The old version had no election here either, so the runs do not show that elections were fixed.
+
+## Where the time goes
+
+After the changes, as p50 / p99. The sustained column is one run of 15 s. The overload's phases cover the three runs, including their 20 s at the sustained rate, and its shares are those of the first.
+
+| | 150,000/s | 300,000/s offered |
+|---|---|---|
+| **Latency of `ok`** | 31 / 95 to 174 | 67 to 83 / 612 to 4,731 |
+| Limit | The probe does not carry this rate | |
+| In the gateway, until the submit | 0.03 / 0.3 to 0.9 | 0.03 to 0.07 / 1 to 2,466 |
+| To the leader's socket, with the wait in the library; and as long back | 9 / 40 to 77 | **14 to 18 / 275 to 1,996** |
+| Until the append | 0.1 / 1.1 | 0.1 / 0.9 to 2 |
+| Until the commit | 12 / 26 | 17 to 23 / 89 to 122 |
+| Until the reply is sent | 0.2 / 1.3 | 0.2 to 0.3 / 1.3 to 1.7 |
+| **The leader's tunnel thread** | **98% busy;** 90,000 packets/s in, 92,000 out | **96%;** 77,000 in, 74,000 out, 1,200 dropped |
+| Leader, percent in user space / kernel / waiting for a CPU: sequencer | 27 / 12 / 9 | 29 / 10 / 10 |
+| The busiest worker | 10 / 28 / 6 | 8 / 22 / 7 |
+| Peer thread | 18 / 16 / 8 | 19 / 14 / 9 |
+| Log writer; disk busy | 10 / 27 / 15; 54 | 8 / 22 / 30; 45 |
+| Idle cores: leader, a follower, a gateway | 4.1, 6.6, 2.3 | 3.8, 6.3, 1.8 |
+
+Each replica's acknowledgements were not timed again. The slowest requests are those of gateways whose sessions have moved to TCP: the seconds with a p99 above 2 s come with 15,000 to 120,000 requests/s over TCP.
+
+## What was found
+
+One run per row, so only large differences count. The first seven rows are from another cluster, and the rest from that of the result.
+
+| Variant | Offered | `ok` per second | p99 | The leader's stolen cores |
+|---|---|---|---|---|
+| Before | 200,000 | 198,000 | 71 to 123 | 0.7 |
+| The first [concurrency limit](standing-queues.md), 76eceb21 | 200,000 | **132,000** | 346 to 570 | 1.1 |
+| With pacing also while a session is limited; not kept | 200,000 | 121,000 | 209 to 671 | 2.2 |
+| Also without TCP for a backlog | 200,000 | 156,000 | 256 to 604 | 0.6 |
+| A target of 50 ms instead of 20 | 360,000 | 151,000 | 596 to 3,288 | 0.6 |
+| That target, and [a generator that keeps its pacing](bugs/overload/generator-ends-pacing.md) | 300,000 | **261,000** | 225 to 255 | 0.2 |
+| The same | 400,000 | 210,000 | 257 to 621 | 0.4 |
+| The wider targets of 03f8f1ab, and that generator | 300,000 | 191,000 | 409 to 759 | 0.1 |
+| With [relay timeouts](bugs/consensus/relay-routes-change-with-jitter.md) that are 100 ms longer | 300,000 | 212,000 | 440 to 3,641 | 0.1 |
+| The final version | 300,000 | 175,000 | 625 to 2,466 | 0.2 |
+| The same, but a session never leaves datagrams; not kept | 300,000 | 202,000 | 705 to 881 | 0.8 |
+
+- **This network's capacity rises with its delay,** because paced sessions fill their packets. I first blamed the concurrency limit for the fall to 132,000/s, and then its rule that ends the pacing. Counters showed that 99% of the moves to TCP came from the generator's flush.
+- **Relay routes changed with the jitter,** and each change resent entries. That is fixed, but the worst seconds did not improve measurably.
+- **One run failed its verification,** that with 360,000/s. Its first deposits found funds held on accounts that the previous run had used. That run had released its accounts 1 s after its last deadline, while the idle leader still appended
+  only about 2,000 no-ops/s, which expire 8,000 holds/s. That is the [expiry's smallest window](expiry-pacing.md) per round trip, so the pacer probably takes this network's jitter for a queue. **It is not fixed.** Later runs paused for some seconds first.
+
+## What stands in the way
+
+- **Sessions move to TCP in the overload,** for a backlog or after nine timeouts: one gateway reset 812 channels in 25 s. TCP takes more packets and hides losses from the limit. Forbidding both moves gave the last row above. It was not kept, because bulk sessions and blocked
+  UDP need them, and a rule that tells those from a queue was not built.
+- **Even then p99 was 0.7 to 0.9 s,** of which the commit was 0.2. Each session detects the queue alone, from about 100 requests/s, and the first refusals came 0.6 s after the surge in the one onset that was traced.
