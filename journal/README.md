@@ -35,6 +35,10 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 - [The median against a bare probe](latency-budget.md)
 - [The stalls that nothing hides](stall-exposure.md)
 - [What the slowest 0.01% wait for](slowest-requests.md)
+- [Every request above 500 µs, and where the time goes](slowest-requests-above-500-us.md)
+- [Steps that do not grow with a table](bounded-steps.md)
+- [Faults and blocking on hot threads](hot-thread-faults.md)
+- [Refusals by the time without a commit](progress-deadline.md)
 - [Naming the cause of a stall](flight-recorder.md)
 
 ## Consensus and availability

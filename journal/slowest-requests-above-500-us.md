@@ -83,6 +83,42 @@ and `n` is the most that the previous poll took from one.
 p50 differed by at most 4 in each column. All limits gain about the same, so the fastest growth was kept: it reaches a full poll in 16 polls, and so does not limit a saturated sequencer.
 A [fixed limit](stall-exposure.md#a-faster-recovery) would.
 
+The first version applied to every sequencer. In the simulator, it halved the capacity of a saturated compact thread, whose polls are expensive. So it applies only to a spinning sequencer below `high_rate_entries_per_s`.
+In five untraced runs of the whole release, the peak's figures [did not differ from 0.4.0's](../docs/reference/performance.md#peak): a quiet run has too few such pauses.
+
+## After: where the time goes
+
+Commit e2719ce0, traced as before, but on a noisy host with 5.5 and 11.5 s stolen. So it shows that the shares are unchanged, and nothing about the tail.
+
+| | `emulated` | `disk` |
+|---|---|---|
+| **Latency of `ok`** | **137 / 305** | **1,180 / 6,259** |
+| The limit, directly afterwards | 69 / 162 | 828 / 4,596 |
+| Phase: in the gateway | 8 / 62 | 34 / 216 |
+| To the leader's socket | 6 / 14 | 6 / 19 |
+| Until the append | 12 / 60 | 16 / 502 |
+| Until the commit | **84 / 171** | **918 / 5,243** |
+| Until the reply is sent | 5 / 32 | 30 / 922 |
+| Back to the gateway | 15 / 66 | 84 / 520 |
+| Replicas: the first has the entry | 38 / 90 | 686 / 3,869 |
+| Half: the third | 77 / 152 | 919 / 4,741 |
+| The fourth | 86 / 275 | 1,019 / 6,018 |
+| The last | 97 / 835 | 1,179 / 11,796 |
+| The last one was | Each follower, in 29 to 43% | Each follower, in 29 to 34% |
+| Computing / sending / receiving / submitting writes / waiting, in %: a worker | 17 / 32 / 11 / 0 / 40 | 10 / 30 / 11 / 0 / 49 |
+| The sequencer | 66 / 0 / 0 / 0 / 34 | 44 / 0 / 0 / 0 / 56 |
+| A peer thread | **41 / 42 / 14 / 0 / 3** | 46 / 45 / 3 / 0 / 6 |
+| The leader's log writer | 41 / 0 / 0 / 32 / 26 | 5 / 0 / 0 / 4 / 91 |
+| A follower's network thread | 19 / 20 / 7 / 0 / 53 | 16 / 4 / 8 / 0 / 72 |
+| Its log writer | 44 / 0 / 0 / 14 / 41 | 31 / 0 / 0 / 4 / 65 |
+| The disk | | **98% busy**, at 559 MB/s |
+
+## What stands in the way
+
+- **A p99.99 of 250.** In five quiet runs of 30 s, the median was 283, and the bare probe's 278. The sequencer is inside a poll for two thirds of its time, and one pause of 400 there delays over a hundred
+  requests, where a second allows 30.
+- **A maximum within twice the probe's.** The ratios were 0.96, 0.23, 0.10, 0.20 and 2.65. Both maxima are the longest pause that the host gave to any exposed thread, so one pair says little.
+
 ## Wrong guesses
 
 - Sampling with `perf` seemed the direct way. But timer interrupts are slow in these machines, so it almost doubled the median.

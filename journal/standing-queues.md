@@ -62,6 +62,19 @@ The surge has 2 s at 1,000,000/s and then 4 s at 3,000,000/s. The versions alter
 | 160,000/s behind a link of 400 Mbit/s with a buffer of 200: thousands per second after the first | 85 to 131 | 124 to 136 |
 | p99 in the first second; in later ones | 310; 28 to 375 | 550; 21 to 66 |
 
+On an otherwise idle machine, `surge.toml` alternated with the earlier design in two series. **The new one is worse at 3,000,000/s in three of six runs,** and that is open.
+
+| Each run | Earlier design | This design |
+|---|---|---|
+| c6d25015 and a version before the tester's last changes: p99 of `ok` | 25, 18, 23 | 215, 25, 17 |
+| 0.4.0 and 83139849: p99 of `ok` | 29, 16, 15 | 18, 164, 166 |
+| Millions committed per second in those | 1.76, 2.07, 1.86 | 1.80, 2.16, 1.98 |
+
+The bad runs have a p50 of 17 to 19 instead of 6 to 8, and commit more. Two further runs with the stages recorded were good ones, so the queue's location is not known. The guess is
+that it stands in the leader's sockets, where the leader states no target and a session's own target is at least 50.
+
+The design stays because the earlier one let requests wait for seconds behind a link, among few clients and among queries.
+
 ## What stands in the way of 5 ms
 
 - **The start.** A session learns of the target only from its own reply, through the queue, and 40 ms of work are accepted by then. 0.4.0's load generator shared
