@@ -101,8 +101,14 @@ slowest unexplained ones, down to 2.3 ms, were read, each with the most frequent
 them were in the last third of the run.
 
 The cause is not established. A likely one is a sequencer with too little spare time: below `high_rate_entries_per_s` it
-applies every command itself, here to tables of several GiB, while perf interrupts it 4,000 times per second. Runs
-without perf, and with `--set high_rate_entries_per_s=200000`, would tell.
+applies every command itself, here to tables of several GiB, while perf interrupts it 4,000 times per second. Single
+verified runs of 40 s with the same sizes, but without perf, the archiver and the scrapes, show that perf is not the only cause. None had a miss, or a fault or blocking switch on a hot thread.
+
+| Build | Stolen, s | Client p50 / p99 / p99.99, µs | Slowest commit, µs | Seconds with a commit above 1 ms |
+|---|---|---|---|---|
+| 0.4.0 | 2.7 | 120 / 259 / 6,750 | 7,883 | 6 |
+| f823c8eb | 0.3 | 112 / 218 / 4,260 | 5,189 | 5 |
+| The same with `high_rate_entries_per_s=200000` | 0.6 | 116 / 258 / 1,819 | 1,822 | 6 |
 
 A second perf recorded each page fault and context switch on the hot CPUs. It showed no fault of a hot thread. It showed
 90 switches (73 of `disk-log`, 16 of `hot-sequencer`, 1 of `hot-client-2`) without call stacks, so blocking cannot be told from
