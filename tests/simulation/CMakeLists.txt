@@ -92,6 +92,12 @@ add_test(NAME RandomRun.CardCommandsWithClockFaults COMMAND flatlog_simulator --
 # From kFirstOperationSeed on, drains, revocations, replacements and site switches run beside the faults.
 add_test(NAME RandomRun.Operations COMMAND flatlog_simulator --seeds 20000001..20000060)
 add_test(NAME RandomRun.OperationsWithHandovers COMMAND flatlog_simulator --seeds 20600001..20600020)
+# From kIndependentSeedOffset on, every combination of options occurs.
+foreach(base 0 400000 500000 600000 700000 800000 900000 1000000 2000000 3000000 9000000 20000000)
+  math(EXPR first_seed "${base} + 50001")
+  math(EXPR last_seed "${base} + 50080")
+  add_test(NAME RandomRun.IndependentOptions.${first_seed} COMMAND flatlog_simulator --seeds ${first_seed}..${last_seed})
+endforeach()
 
 # Passes if a random run with the deliberate bug `name` fails with a message that matches `pattern`.
 function(flatlog_add_random_mutation_test name pattern)

@@ -21,6 +21,21 @@ T draw_one_of(Random& random, std::initializer_list<T> values) {
   return std::data(values)[random() % values.size()];
 }
 
+// Returns a remainder of `dividend`, or from kIndependentSeedOffset on an independent draw.
+class RemainderSource {
+ public:
+  RemainderSource(std::uint64_t seed, Random& random)
+      : random_(random), is_independent_(seed % 100'000 >= kIndependentSeedOffset) {}
+
+  std::uint64_t operator()(std::uint64_t dividend, std::uint64_t divisor) const {
+    return (is_independent_ ? random_() : dividend) % divisor;
+  }
+
+ private:
+  Random& random_;
+  bool is_independent_;
+};
+
 Config draw_config(Random& random) {
   Config config = get_small_config();
   config.election_timeout_ns = draw_one_of(random, {40, 60, 100}) * kMillisecond;
@@ -44,7 +59,7 @@ Config draw_config(Random& random) {
   return config;
 }
 
-ClusterOptions draw_cluster_options(Random& random) {
+ClusterOptions draw_cluster_options(Random& random, const RemainderSource& draw_remainder) {
   ClusterOptions options{.seed = random(),
                          .replica_count = draw_one_of(random, {1U, 3U, 3U, 3U, 3U, 3U, 5U, 5U, 5U, 5U, 7U}),
                          .spare_count = draw_one_of(random, {0U, 1U, 3U}),
@@ -61,15 +76,17 @@ ClusterOptions draw_cluster_options(Random& random) {
     options.node.disk.min_latency_ns = 5 * kMicrosecond;
     options.node.disk.max_latency_ns = 70 * kMicrosecond;
   }
-  options.node.keeps_membership_records = options.seed % 3 == 0;
+  options.node.keeps_membership_records = draw_remainder(options.seed, 3) == 0;
   options.node.disk.block_size_bytes = draw_one_of(random, {512, 512, 512, 4096});
-  if (options.node.disk.block_size_bytes > 512 && options.seed % 8 >= 4) options.config.segment_size_bytes *= 2;
+  if (options.node.disk.block_size_bytes > 512 && draw_remainder(options.seed, 8) >= 4)
+    options.config.segment_size_bytes *= 2;
   options.network.max_delay_ns = draw_one_of(random, {50, 300, 2000}) * kMicrosecond;
   options.network.buffer_size_bytes = draw_one_of(random, {2, 16, 256}) * kKibibyte;
   options.network.short_transfer_probability = draw_one_of(random, {0.0, 0.0, 0.2});
-  options.network.has_peer_datagrams = options.seed % 4 != 0;
-  options.network.max_segment_bytes = options.seed % 3 == 0 ? 8948 : 1448;
-  options.config.replication_mode = options.seed % 5 < 2 ? ReplicationMode::kRelayed : ReplicationMode::kAuto;
+  options.network.has_peer_datagrams = draw_remainder(options.seed, 4) != 0;
+  options.network.max_segment_bytes = draw_remainder(options.seed, 3) == 0 ? 8948 : 1448;
+  options.config.replication_mode =
+      draw_remainder(options.seed, 5) < 2 ? ReplicationMode::kRelayed : ReplicationMode::kAuto;
   options.network.handshake_timeout_ns = 200 * kMillisecond;
   options.network.keepalive_timeout_ns = draw_one_of(random, {500, 3000}) * kMillisecond;
   options.network.drops_frames_on_blocked_link = draw_one_of(random, {false, true});
@@ -407,18 +424,20 @@ class RandomRun {
 
 RunSummary run_random_simulation(std::uint64_t seed, bool prints_log) {
   Random random(seed);
-  ClusterOptions options = draw_cluster_options(random);
+  const RemainderSource draw_remainder(seed, random);
+  ClusterOptions options = draw_cluster_options(random, draw_remainder);
   options.prints_log = prints_log;
   options.node.is_embedded = seed % 1'000'000 >= kEmbeddedSeedOffset;
-  options.node.forces_second_instance = seed % 5 == 0;
-  if (seed % 5 == 1) options.node.before_image_limits = {.queue_bytes = 8 * kKibibyte, .heap_bytes = 16 * kKibibyte};
+  options.node.forces_second_instance = draw_remainder(seed, 5) == 0;
+  if (draw_remainder(seed, 5) == 1)
+    options.node.before_image_limits = {.queue_bytes = 8 * kKibibyte, .heap_bytes = 16 * kKibibyte};
   if (seed % 1'000'000 >= kSiteSeedOffset && seed % 1'000'000 < kBoundedMoveSeedOffset)
     draw_placements(random, options);
   const bool has_ledger = seed % 1'000'000 / 100'000 == kCardSeedOffset / 100'000;
   if ((seed % 1'000'000 >= kExecutorSeedOffset && seed % 1'000'000 < kHandoverSeedOffset) ||
-      (has_ledger && seed % 3 == 2)) {
-    options.node.executor_use = seed % 8 == 0 ? ExecutorUse::kAsFollower : ExecutorUse::kInAnyRole;
-    options.node.is_embedded = seed % 7 == 0;
+      (has_ledger && draw_remainder(seed, 3) == 2)) {
+    options.node.executor_use = draw_remainder(seed, 8) == 0 ? ExecutorUse::kAsFollower : ExecutorUse::kInAnyRole;
+    options.node.is_embedded = draw_remainder(seed, 7) == 0;
     options.config.high_rate_entries_per_s = draw_one_of(random, {0, 0, 1000});
   }
   if (seed % 1'000'000 >= kHandoverSeedOffset && seed % 1'000'000 < kSiteSeedOffset) {

@@ -28,6 +28,9 @@ inline constexpr std::uint64_t kExecutorSeedOffset = 500'000;
 // The 100,000 seeds from this offset on also apply each command to a ledger with small tables. A third have an
 // Executor.
 inline constexpr std::uint64_t kCardSeedOffset = 400'000;
+// Within each 100,000 seeds, those from this offset on draw every option independently. Lower seeds derive some options
+// from remainders of one number, so that, for example, only their runs with jumbo frames keep membership records.
+inline constexpr std::uint64_t kIndependentSeedOffset = 50'000;
 
 struct RunSummary {
   std::uint64_t event_count = 0;
