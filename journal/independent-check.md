@@ -57,7 +57,7 @@ in order, equal on both servers and equal to the replies; and a save sees one st
 | A server without `RWF_DSYNC` | The replicas returned damaged from the first power loss, and the cluster stopped. |
 | `apply_unrecorded_message`, `skip_deduplication` | The reader's result check, and a `CHECK` of the server, failed the run. |
 | `read_without_quorum` | Only `campaign.py` found it. Its recorder also queries deposed leaders. |
-| `omit_before_image` | **Not found** in three runs. It affects only the sessions' results, so those rely on the simulator. |
+| `omit_before_image` | **Not found** in three runs. It affects only the sessions' results. `BeforeImageTest`, which compares state checksums under load, finds it. |
 
 ### Faults found
 

@@ -50,6 +50,19 @@ TEST_P(DatagramClusterTest, DatagramsCarryCommandsThroughAPauseAndAFailover) {
   expect_consistent_state(cluster, load.finish_load(), 2);
 }
 
+TEST_P(DatagramClusterTest, SessionsReturnToDatagramsAfterTheLeaderIsPausedBeyondAnElection) {
+  TestCluster cluster({.init_arguments = get_init_arguments()});
+  const ReplicaId leader_id = cluster.start_cluster();
+  DepositLoad load(cluster, 1);
+  wait_for_increase(cluster, leader_id, kDatagramRequests, 200);
+  cluster.pause_node(leader_id);
+  load.wait_for_acknowledgements(10);
+  cluster.get_nodes().signal_node(leader_id, SIGCONT);
+  cluster.wait_for_convergence();
+  wait_for_increase(cluster, cluster.wait_for_leader(), kDatagramRequests, 200);
+  expect_consistent_state(cluster, load.finish_load(), 3);
+}
+
 // .ci/run also runs this under ThreadSanitizer.
 TEST_P(DatagramClusterTest, StalledDedicatedThreadsLoseAndRepeatNoCommand) {
   TestCluster cluster(
@@ -70,9 +83,17 @@ TEST_P(DatagramClusterTest, StalledDedicatedThreadsLoseAndRepeatNoCommand) {
     }
   });
   for (int round = 0; round < 3; ++round) {
-    if (round > 0) leader_id = cluster.run_request({"admin", "transfer-leadership"}).at("leader_id");
-    process_id = cluster.get_nodes().get_process_id(leader_id);
-    wait_for_increase(cluster, leader_id, kDatagramRequests, 1000);
+    if (round > 0) cluster.run_request({"admin", "transfer-leadership"});
+    // A leader that gets no CPU for the election timeout is replaced, and then receives no more requests.
+    leader_id = 0;
+    std::uint64_t target_count = 0;
+    wait_until("1,000 datagram requests at one leader", [&] {
+      const ReplicaId previous_id = std::exchange(leader_id, cluster.wait_for_leader());
+      process_id = cluster.get_nodes().get_process_id(leader_id);
+      const std::uint64_t count = read_counter(cluster, leader_id, kDatagramRequests);
+      if (leader_id != previous_id) target_count = count + 1000;
+      return count >= target_count;
+    });
     cluster.deposit_amount(1, 1);
     EXPECT_GT(read_counter(cluster, leader_id, kConnectionRequests), 0);
   }

@@ -131,32 +131,45 @@ TEST(HotThreadTest, FollowerRunsItsSequencerWhileAWriteSubmissionBlocks) {
 
 // The sequencer answers a command of an unknown session at once, so the outcome depends only on whether it
 // admits as many requests per loop as the client agent reads. The burst is several times the queue's capacity.
-TEST(HotThreadTest, SequencerDrainsEachReadOfABurstWithoutQueueFull) {
-  constexpr std::size_t kRequestCount = 4000;
+constexpr std::size_t kBurstRequestCount = 4000;
+
+// Sends commands of an unknown session in one write. Returns the number of replies by status.
+std::map<std::string, std::size_t> send_burst() {
   constexpr std::size_t kRequestBytes = 128;
-  const CpuLimit cpu_limit(1);  // One thread then runs both.
   TestCluster cluster({.replica_count = 1});
   cluster.start_cluster();
   const LoopbackSocket socket;
-  ASSERT_TRUE(socket.connect_to_port(cluster.get_node(1).address.port));
+  EXPECT_TRUE(socket.connect_to_port(cluster.get_node(1).address.port));
   socket.send_bytes(view_bytes(Hello{
       .channel = Channel::kClient, .cluster_id = cluster.get_nodes().get_config().cluster_id, .recipient_id = 1}));
-  ASSERT_EQ(socket.receive_bytes(sizeof(Hello)).size(), sizeof(Hello));
+  EXPECT_EQ(socket.receive_bytes(sizeof(Hello)).size(), sizeof(Hello));
 
   const RequestHeader header{make_frame_header(RequestType::kCommand, kRequestBytes), 1, 1, 1};
-  std::vector<std::byte> burst(kRequestCount * kRequestBytes);
+  std::vector<std::byte> burst(kBurstRequestCount * kRequestBytes);
   for (std::size_t offset = 0; offset < burst.size(); offset += kRequestBytes) {
     copy_bytes(std::span(burst).subspan(offset), view_bytes(header));
   }
   socket.send_bytes(burst);
 
   std::map<std::string, std::size_t> reply_counts;
-  for (std::size_t count = 0; count < kRequestCount; ++count) {
+  for (std::size_t count = 0; count < kBurstRequestCount; ++count) {
     const std::string reply = socket.receive_bytes(sizeof(ReplyHeader));
-    ASSERT_EQ(reply.size(), sizeof(ReplyHeader));
+    if (reply.size() != sizeof(ReplyHeader)) throw_error("the connection closed after {} replies", count);
     ++reply_counts[get_name(load_struct<ReplyHeader>(std::as_bytes(std::span(reply))).status)];
   }
-  EXPECT_THAT(reply_counts, testing::ElementsAre(testing::Pair("session_expired", kRequestCount)));
+  return reply_counts;
+}
+
+TEST(HotThreadTest, SequencerDrainsEachReadOfABurstWithoutQueueFull) {
+  const CpuLimit cpu_limit(1);  // One thread then runs both.
+  EXPECT_THAT(send_burst(), testing::ElementsAre(testing::Pair("session_expired", kBurstRequestCount)));
+}
+
+// A worker's thread can fill the queue while the sequencer's thread has no CPU.
+TEST(HotThreadTest, SeveralThreadsAnswerEachRequestOfABurst) {
+  std::map<std::string, std::size_t> reply_counts = send_burst();
+  EXPECT_GT(reply_counts["session_expired"], 0);
+  EXPECT_EQ(reply_counts["session_expired"] + reply_counts["busy"], kBurstRequestCount);
 }
 
 TEST(HotThreadTest, CodeAndStacksAreLockedIfTheLimitAllows) {

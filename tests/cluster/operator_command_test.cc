@@ -131,7 +131,7 @@ TEST(OperatorCommandTest, RecoverRefusesWhileAnEmptyReplicaFollowsALeader) {
 }
 
 TEST(OperatorCommandTest, StalledReplicaHidesNoMajorityAndIsRecoveredAfterItsLoss) {
-  TestCluster cluster;
+  TestCluster cluster({.overrides = {"disk_stall_timeout_ms=600000"}});
   TestCluster new_cluster;
   stall_term_write(cluster);
   const std::string config_path = hide_nodes(cluster, {1, 2}, new_cluster);
@@ -183,7 +183,8 @@ TEST(OperatorCommandTest, RecoverFindsTheSourceThatAnObserverKnowsOnlyFromItsRel
 
 TEST(OperatorCommandTest, RecoverIgnoresACancelledRemoval) {
   constexpr Index kSessionCount = 24;
-  TestCluster cluster({.replica_count = 4});
+  // The leader must accept entries while the disks are stalled, however long the processes take to start.
+  TestCluster cluster({.replica_count = 4, .overrides = {"disk_stall_timeout_ms=600000"}});
   cluster.start_cluster();
   transfer_leadership(cluster, 1);
   cluster.deposit_amount(1, 1);
@@ -258,7 +259,7 @@ TEST(OperatorCommandTest, BackupOutlastsTheTimeoutOfALaggingSource) {
 }
 
 TEST(OperatorCommandTest, ChecksumIncludesANodeThatSkippedTheCheckpoint) {
-  TestCluster cluster({.overrides = {"disk_stall_timeout_ms=30000"}});
+  TestCluster cluster;
   const ReplicaId leader_id = cluster.start_cluster();
   const ReplicaId follower_id = cluster.find_follower();
   cluster.run_request(

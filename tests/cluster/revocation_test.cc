@@ -222,7 +222,7 @@ TEST_F(RevocationTest, ClientRefusesARevokedNodeOnTheReportsOfTheOthersOrByTheFi
     return client.get_status(3, kSecond).error.find("is revoked") != std::string::npos;
   });
 
-  const auto read_status = [&] { return cluster.get_node_status(3).dump(); };
+  const auto read_status = [&] { return cluster.get_status().at("replicas").at(2).dump(); };
   EXPECT_THAT(read_status(), testing::Not(testing::HasSubstr("is revoked")));
   install_file("revocations", "revocations");
   EXPECT_THAT(read_status(), testing::HasSubstr("is revoked"));

@@ -47,14 +47,20 @@ Arguments get_overrides(const TestClusterOptions& options) {
       "max_window_slots=16384",
       "heartbeat_interval_ms=20",
       "election_timeout_ms=1000",
-      // Longer than any test, so that a stalled disk is reported only where a test sets this key, on a slow host too.
-      "disk_stall_timeout_ms=600000",
+      "disk_stall_timeout_ms=30000",
   };
   if (options.state_machine == "ledger") {
     overrides = concatenate_arguments(
         overrides, {"max_accounts=4096", "max_holds=4096", "max_early_releases=64", "max_card_records=8192"});
   }
   return concatenate_arguments(overrides, options.overrides);
+}
+
+// Returns whether the child process is stopped by a signal, or has exited.
+bool has_stopped(pid_t process_id) {
+  siginfo_t state{};
+  CHECK(waitid(P_PID, process_id, &state, WSTOPPED | WEXITED | WNOHANG | WNOWAIT) == 0);
+  return state.si_pid != 0;
 }
 
 Json find_node_status(const Json& status, ReplicaId id) {
@@ -168,7 +174,7 @@ TestCluster::TestCluster(const TestClusterOptions& options) {
   for (const std::string& value : get_overrides(options)) arguments.insert(arguments.end(), {"--set", value});
   const CommandResult result = run_flatlog(concatenate_arguments(arguments, options.init_arguments));
   if (result.exit_status != 0) throw Error(result.error);
-  nodes_ = std::make_unique<LocalCluster>(LocalClusterOptions{get_config_path(), FLATLOG_EXECUTABLE});
+  nodes_ = std::make_unique<LocalCluster>(LocalClusterOptions{get_config_path(), options.node_executable});
 }
 
 TestCluster::~TestCluster() {
@@ -199,11 +205,7 @@ void TestCluster::restart_node(ReplicaId id) {
 void TestCluster::pause_node(ReplicaId id) {
   if (!nodes_->is_running(id)) return;
   nodes_->signal_node(id, SIGSTOP);
-  wait_until(fmt::format("node {} to stop", id), [&] {
-    siginfo_t state{};
-    CHECK(waitid(P_PID, nodes_->get_process_id(id), &state, WSTOPPED | WEXITED | WNOHANG | WNOWAIT) == 0);
-    return state.si_pid != 0;
-  });
+  wait_until(fmt::format("node {} to stop", id), [&] { return has_stopped(nodes_->get_process_id(id)); });
 }
 
 void TestCluster::reboot_node(ReplicaId id) {
@@ -248,7 +250,15 @@ std::uint64_t TestCluster::read_balance(std::uint64_t account_id) const {
 
 Json TestCluster::get_status() const { return run_command({"status"}).parse_json(); }
 
-Json TestCluster::get_node_status(ReplicaId id) const { return find_node_status(get_status(), id); }
+Json TestCluster::get_node_status(ReplicaId id) const {
+  Json status;
+  // On a loaded host, a running node can miss the timeout of `flatlog status`.
+  wait_until(fmt::format("the status of node {}", id), [&] {
+    status = find_node_status(get_status(), id);
+    return status.at("reachable") == true || !nodes_->is_running(id) || has_stopped(nodes_->get_process_id(id));
+  });
+  return status;
+}
 
 ReplicaId TestCluster::wait_for_leader() const {
   return run_request({"status", "--wait-ms", fmt::to_string(kTimeoutNs / kMillisecond)}).at("leader_id");

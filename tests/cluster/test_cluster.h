@@ -94,6 +94,7 @@ struct TestClusterOptions {
   Arguments overrides;       // KEY=VALUE, after the defaults: small sizes, compact threads and long timeouts.
   Arguments init_arguments;  // Such as --tls.
   std::string state_machine = "ledger";
+  std::filesystem::path node_executable = FLATLOG_EXECUTABLE;
 };
 
 // The constructor runs `flatlog init`. If the test has failed, the destructor prints the nodes' logs.
@@ -130,7 +131,7 @@ class TestCluster {
   Json deposit_amount(std::uint64_t account_id, std::uint64_t amount) const;
   [[nodiscard]] std::uint64_t read_balance(std::uint64_t account_id) const;
 
-  // The output of `flatlog status`, and its element for one node.
+  // The output of `flatlog status`, and its element for one node, for whose answer it waits while the node runs.
   [[nodiscard]] Json get_status() const;
   [[nodiscard]] Json get_node_status(ReplicaId id) const;
 
