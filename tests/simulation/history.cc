@@ -177,7 +177,7 @@ void History::record_committed_membership(const Membership& membership) {
 void History::record_status(const ReplicaStatus& status) {
   // The recovery checks count no such replica toward a majority.
   require_property(status.wait_reason != WaitReason::kRemoved || committed_membership_.has_removed(status.id) ||
-                       !is_within_fault_bound_,
+                       allows_false_removals_,
                    "replica {} reports a removal that is not committed", status.id);
   commit_index_ = std::max(commit_index_, status.commit_index);
   record_checksum("log", status.applied_index, status.log_checksum);

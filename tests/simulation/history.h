@@ -117,6 +117,8 @@ class History {
   void record_status(const ReplicaStatus& status);
   // For a scenario beyond the fault bound, in which the log is expected to change.
   void exceed_fault_bound() { is_within_fault_bound_ = false; }
+  // For a scenario that forges the reports of a removal.
+  void allow_false_removals() { allows_false_removals_ = true; }
   // For a rollback of a majority, after which terms are used again.
   void clear_leaders() { leaders_.clear(); }
   [[nodiscard]] bool is_within_fault_bound() const { return is_within_fault_bound_; }
@@ -157,6 +159,7 @@ class History {
   DatagramCounts datagram_counts_;
   std::uint64_t observed_count_ = 0;
   bool is_within_fault_bound_ = true;
+  bool allows_false_removals_ = false;
   bool are_log_time_jumps_allowed_ = false;
   bool are_outage_steps_allowed_ = false;
   ReplicaId corrupt_node_id_ = 0;

@@ -63,6 +63,20 @@ def test_copies_of_a_resumed_process_image_generate_different_ids(monkeypatch):
     assert len(generated_ids) == 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="copies of a process image whose clocks do not step share the source of their ids")
+def test_copies_of_a_process_image_generate_different_ids(monkeypatch):
+    generate_id()
+    saved_generator, now_ns = ledger._ID_GENERATOR, time.time_ns()
+    monkeypatch.setattr(time, "time_ns", lambda: now_ns)  # A virtual machine's snapshot includes its clocks.
+    monkeypatch.setattr(time, "monotonic_ns", lambda: now_ns - saved_generator._clock_offset_ns)
+    generated_ids = set()
+    for _ in range(2):
+        monkeypatch.setattr(ledger, "_ID_GENERATOR", copy.copy(saved_generator))
+        generated_ids.add(generate_id())
+    assert len(generated_ids) == 2
+
+
 @pytest.mark.parametrize("second_amount", [5, 7])
 def test_copies_of_a_process_image_with_equal_clocks_both_deposit(start_cluster, monkeypatch, second_amount):
     with Client(start_cluster().config_path) as client:

@@ -282,13 +282,17 @@ def test_removed_replica_serves_what_the_members_lack():
 
 
 def test_subscription_after_an_accepted_gap_does_not_wait_again_for_a_removed_replica():
-    error, requests = build_error(ErrorReason.NOT_RETAINED, 9), []
+    error, requests, removed_indexes = build_error(ErrorReason.NOT_RETAINED, 9), [], []
 
     def answer_observer(request):
         requests.append(request)
         return build_notice(member) + error
 
-    with (serve_node(lambda request: b"", 1) as removed, serve_node(lambda request: error, 3) as member,
+    def ignore_request(request):
+        removed_indexes.append(struct.unpack_from("<Q", request, 8)[0])
+        return b""
+
+    with (serve_node(ignore_request, 1) as removed, serve_node(lambda request: error, 3) as member,
           serve_node(answer_observer, 2) as observer):
         config = make_config(removed, observers=(observer,), election_timeout_s=0.3)
         for first_index in (1, 2):
@@ -296,6 +300,7 @@ def test_subscription_after_an_accepted_gap_does_not_wait_again_for_a_removed_re
             with Subscription(config, first_index) as subscription, pytest.raises(NotRetainedError):
                 next(subscription)
     assert len(requests) <= 3  # The first pass skips the removed replica.
+    assert 1 in removed_indexes and removed_indexes.count(2) <= 1
 
 
 def test_first_entries_come_from_a_current_node_if_there_is_one():

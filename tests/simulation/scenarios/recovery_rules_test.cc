@@ -247,26 +247,40 @@ TEST_F(RecoveryRuleScenario, OldDisksFromBeforeTheGrowthWaitForTheNewVoters) {
   recover_with_two_old_disks(images, {4, 5});
 }
 
-TEST_F(RecoveryRuleScenario, VoterThatWasOnceDamagedIsWaitedFor) {
-  start_voters(5);
-  power_off_nodes({1, 2, 3, 4, 5});
-  get_node(5).replace_disk({});
-  // Replicas 3 and 4 last hear replica 5 while it is damaged.
-  start_nodes({3, 4, 5});
-  expect_no_service();
-  start_nodes({1, 2});
-  elect_leader(1);
-  converge_cluster();
-  const std::array images{copy_disk(1), copy_disk(2)};
-  set_drop_rule([](const PeerFrame& frame) { return frame.destination == 3 || frame.destination == 4; });
-  commit_commands(3);
-  for (const ReplicaId id : {1, 2}) reboot_with_disk(id, images[id - 1]);
+// Replicas 3 and 4 last hear replica 5 while it is damaged. Replicas 1 and 2 then lose commits that only it keeps.
+class OnceDamagedVoterScenario : public RecoveryRuleScenario {
+ protected:
+  // Returns the duration of the pause.
+  Nanoseconds roll_back_and_pause_voter() {
+    start_voters(5);
+    power_off_nodes({1, 2, 3, 4, 5});
+    get_node(5).replace_disk({});
+    start_nodes({3, 4, 5});
+    expect_no_service();
+    start_nodes({1, 2});
+    elect_leader(1);
+    converge_cluster();
+    const std::array images{copy_disk(1), copy_disk(2)};
+    set_drop_rule([](const PeerFrame& frame) { return frame.destination == 3 || frame.destination == 4; });
+    commit_commands(3);
+    for (const ReplicaId id : {1, 2}) reboot_with_disk(id, images[id - 1]);
+    const Nanoseconds pause_ns = get_cluster().get_config().recovery_timeout_ns * 3 / 4;
+    get_node(5).pause_process(pause_ns);
+    return pause_ns;
+  }
+};
+
+TEST_F(OnceDamagedVoterScenario, VoterThatWasOnceDamagedIsWaitedFor) {
+  const Nanoseconds pause_ns = roll_back_and_pause_voter();
   // Replicas 1 and 2 know that replica 5 is no longer damaged, so one of the other two must campaign.
   set_drop_rule(
       [](const PeerFrame& frame) { return frame.source <= 2 && frame.type == PeerMessageType::kPreVoteRequest; });
-  const Nanoseconds pause_ns = get_cluster().get_config().recovery_timeout_ns * 3 / 4;
-  get_node(5).pause_process(pause_ns);
   advance_time(pause_ns);
+  recover_with({});
+}
+
+TEST_F(OnceDamagedVoterScenario, EveryCandidateWaitsForIt) {
+  roll_back_and_pause_voter();
   recover_with({});
 }
 

@@ -217,7 +217,7 @@ TEST_F(RemovedReplicaScenario, OneSpareCannotStopAReplicaThatHasALeader) {
 
 TEST_F(RemovedReplicaScenario, LeaderAcceptsTheReportsOfTwoUnknownReplicas) {
   start_cluster({.replica_count = 3, .spare_count = 2});
-  get_history().exceed_fault_bound();  // The reports are false.
+  get_history().allow_false_removals();
   for (const ReplicaId id : {4, 5}) report_removal(id, 1);
   EXPECT_EQ(get_status(1).wait_reason, WaitReason::kRemoved);
 }

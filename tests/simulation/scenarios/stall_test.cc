@@ -28,7 +28,7 @@ class StallScenario : public Scenario, public testing::WithParamInterface<std::u
 
   void run_load(Nanoseconds duration_ns) {
     for (const Nanoseconds end_ns = get_now_ns() + duration_ns; get_now_ns() < end_ns;) {
-      load_client_->submit_command();
+      command_ids_.push_back(load_client_->submit_command());
       advance_time(kRequestIntervalNs);
     }
   }
@@ -70,6 +70,7 @@ class StallScenario : public Scenario, public testing::WithParamInterface<std::u
   }
 
   SimulatedClient* load_client_ = nullptr;
+  std::vector<CommandId> command_ids_;
   Nanoseconds start_wall_ns_ = 0;
 };
 
@@ -170,11 +171,18 @@ TEST_P(StallScenario, VotersThatDoNotReportLeaveTheCauseUnknown) {
 
 TEST_P(StallScenario, LateClientRequests) {
   start_load();
+  const Nanoseconds start_time_ns = get_now_ns();
+  command_ids_.clear();
   get_network().block_link(load_client_->get_host_id(), 1);
   run_load(kFaultNs);
   heal_network();
-  // It ends with the first retransmission after the fault, and those are up to 32 ms apart.
-  expect_stall(StallCause::kClientNetwork, {}, kFaultNs + 16 * kMillisecond, 20 * kMillisecond);
+  // The stall ends with the first retransmission after the fault.
+  const std::vector<CommandId> ids = command_ids_;
+  while (std::ranges::none_of(ids, [&](CommandId id) { return get_history().is_applied(id); })) {
+    ASSERT_LE(get_now_ns() - start_time_ns, kFaultNs + (36 * kMillisecond));
+    run_load(kRequestIntervalNs);
+  }
+  expect_stall(StallCause::kClientNetwork, {}, get_now_ns() - start_time_ns);
   // The later requests of each session wait for the retransmission of the lost ones.
   for (const Stall& stall : collect_new_stalls()) EXPECT_STREQ(get_name(stall.cause), "client_network");
 }

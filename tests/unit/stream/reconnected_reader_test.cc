@@ -118,6 +118,46 @@ TEST_F(ReconnectedReaderTest, NewStreamInheritsTheWaitOnlyDirectlyAfterAGapThatI
   EXPECT_NO_THROW(read_from(3, kSecond));
 }
 
+// Every second, each node recycles one more entry.
+class WrappingLogTest : public ReconnectedReaderTest {
+ protected:
+  void recycle_entries() {
+    ++first_retained_index;
+    for (const auto& [id, node] : nodes) node->storage.compact_log(ids[first_retained_index - 1], ByteVector(100));
+    scheduler.schedule_after(kSecond, [this] { recycle_entries(); });
+  }
+
+  // Continues at the index that each gap names. Returns whether entries arrived after at most `max_gap_count` gaps.
+  bool read_accepting_gaps(const std::vector<ReplicaId>& node_ids, int max_gap_count) {
+    commit_entries(1000);
+    recycle_entries();
+    GapMemory memory;
+    Index index = 1;
+    for (int count = 0; count <= max_gap_count; ++count) {
+      try {
+        return !open_stream(node_ids, {.first_index = index, .role = ReaderRole::kSubscriber, .gap_memory = &memory})
+                    .read_entries(30 * kSecond)
+                    .entries.empty();
+      } catch (const IndexNotRetained& gap) {
+        index = gap.get_first_available_index();
+      }
+    }
+    return false;
+  }
+
+  Index first_retained_index = 4;
+};
+
+TEST_F(WrappingLogTest, ReaderThatAcceptsGapsGetsEntriesAlthoughTheLogWrapsDuringADistantAttempt) {
+  network.set_host_delay(3, 325 * kMillisecond);  // An attempt takes two round trips.
+  EXPECT_TRUE(read_accepting_gaps({2, 3}, 2));
+}
+
+TEST_F(WrappingLogTest, ReaderThatAcceptsGapsGetsEntriesFromDistantReplicas) {
+  for (const HostId id : {1, 2, 3}) network.set_host_delay(id, 125 * kMillisecond);
+  EXPECT_TRUE(read_accepting_gaps({1, 2, 3}, 5));
+}
+
 TEST_F(ReconnectedReaderTest, ObserverWaitsForItsParentBeforeItInstallsASnapshot) {
   commit_entries(1);
   add_observers({{3}});
