@@ -87,6 +87,11 @@ public final class ClientTest {
     expectEqual(code.wasApplied(Operation.DEPOSIT, true), false);
     expectThrows(IllegalArgumentException.class, () -> ledger.execute(LedgerRequest.hold(NO_ID, 1, 1)));
     expectThrows(IllegalArgumentException.class, () -> new LedgerId(1, 1).makeRowId(1));
+    CardRequest query = new CardRequest(CardOperation.GET_ACCOUNT).setAccountId(1);
+    expectEqual(query.encode(new byte[448]).length, 512);
+    expectThrows(IllegalArgumentException.class, () -> query.encode(new byte[449]));
+    expectEqual(LedgerRequest.deposit(NO_ID, 1, 1).encode(new byte[472]).length, 512);
+    expectThrows(IllegalArgumentException.class, () -> LedgerRequest.deposit(NO_ID, 1, 1).encode(new byte[473]));
     expectEqual(new LedgerId(-1, 1).toString(), "36893488147419103231");
     LedgerId id = LedgerId.generate();
     expectEqual(ledger.execute(LedgerRequest.hold(id, 1, 30)), createResult(70, 30));

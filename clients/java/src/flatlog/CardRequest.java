@@ -198,9 +198,8 @@ public final class CardRequest {
 
   /** Returns the wire form. {@code userData}, at most 448 bytes, is logged and otherwise ignored. */
   public byte[] encode(byte... userData) {
-    byte[] bytes = new byte[REQUEST_BYTES + userData.length];
+    byte[] bytes = LedgerEncoder.createRequest(REQUEST_BYTES, userData);
     encodeTo(bytes);
-    System.arraycopy(userData, 0, bytes, REQUEST_BYTES, userData.length);
     return bytes;
   }
 

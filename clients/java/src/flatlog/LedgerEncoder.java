@@ -5,10 +5,23 @@ public final class LedgerEncoder {
   /** The size of a request. User data may follow it, up to 512 bytes in all. */
   public static final int REQUEST_BYTES = 40;
 
+  private static final int MAX_REQUEST_BYTES = 512;
+
   private final long[] lowAndHigh = new long[2];
 
   /** The selected id is 0 at first, which a hold, release or settle refuses. */
   public LedgerEncoder() {}
+
+  /** Returns a request of {@code requestBytes} zeros, followed by {@code userData}. */
+  static byte[] createRequest(int requestBytes, byte[] userData) {
+    if (userData.length > MAX_REQUEST_BYTES - requestBytes) {
+      throw new IllegalArgumentException(
+          "userData has " + userData.length + " bytes, but the limit is " + (MAX_REQUEST_BYTES - requestBytes));
+    }
+    byte[] bytes = new byte[requestBytes + userData.length];
+    System.arraycopy(userData, 0, bytes, requestBytes, userData.length);
+    return bytes;
+  }
 
   /** Selects a new time-ordered id. Store it, and reuse it in every retry. */
   public LedgerEncoder generateId() {

@@ -54,9 +54,8 @@ public record LedgerRequest(Operation operation, LedgerId id, long accountId, lo
 
   /** Returns the wire form. {@code userData}, at most 472 bytes, is logged and otherwise ignored. */
   public byte[] encode(byte... userData) {
-    byte[] bytes = new byte[LedgerEncoder.REQUEST_BYTES + userData.length];
+    byte[] bytes = LedgerEncoder.createRequest(LedgerEncoder.REQUEST_BYTES, userData);
     new LedgerEncoder().setId(id.low(), id.high()).encode(bytes, operation, accountId, amount, timeoutMillis);
-    System.arraycopy(userData, 0, bytes, LedgerEncoder.REQUEST_BYTES, userData.length);
     return bytes;
   }
 }
