@@ -69,6 +69,10 @@ unpack_prometheus() {
   (cd build/prometheus && apt-get download -qq prometheus && dpkg-deb --extract prometheus_*.deb .)
 }
 
+# Runs its arguments in a network of their own. Concurrent tests would take each other's ports while a node is stopped.
+# shellcheck disable=SC2034
+network_namespace_command=(unshare --net sh -c 'ip link set lo up && exec "$@"' sh)
+
 # Prints CMAKE_BUILD_PARALLEL_LEVEL if it is set. Otherwise allows one compiler per core and per GiB of
 # available memory.
 get_job_count() {
