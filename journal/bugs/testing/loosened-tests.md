@@ -1,0 +1,44 @@
+# Tests and promises that 0.4.0 had loosened
+
+An independent model compared 0.4.0's tests and guarantees with their history. This lists what became of each finding.
+
+## Tests
+
+| What had become looser | Now |
+|---|---|
+| Two divergence scenarios asserted a wrong answer, and passed | One is fixed. The other is `KnownIssueLeaderGivesAWrongAnswerByDefault` |
+| The tests of a full card table accept `ids_full` for a close | [Not fixed](../ledger/open-hold-cannot-close.md); an expected failure requires every close |
+| The checker tolerated refusals of an idle session for 200 ms; the tests of a backlog in the sockets were deleted | See [the overload control](../../standing-queues.md) |
+| All cluster tests had a disk stall timeout of 600 s | 30 s, except in the two tests that stall a disk for their whole length |
+| Membership records, the MTU, relays and the second instance came from remainders of one seed | The upper half of each 100,000 seeds draws each by itself, and the lower half keeps its workloads. Of the first 7,200 such seeds, one crashed a leader with a division by zero |
+| Three tests of the Python client were deleted with its own protocol code | `WrappingLogTest` and `ResolverTest`. The one that was an expected failure passes |
+| A ported test no longer counted the requests to a removed replica | It counts them again |
+| A ported test waits for a renewed certificate, which the first request used to present | Kept. The library reloads twice a second, as documented, and a bound on that would be a timed test |
+| The expected failure for copied process images was deleted, and that for a rollback could skip | The first is back. The second bug is fixed |
+| A mutation may show its symptom in any of the first five failing seeds | Kept. A seed must still show the lost commit; the other failures are further detections, and a pinned seed changes its meaning with each commit |
+| `VoterThatWasOnceDamagedIsWaitedFor` excluded two candidates | `EveryCandidateWaitsForIt` is the original |
+| `LateClientRequests` accepted 56 ± 20 ms | It expects the observed retransmission ± 4 ms |
+| `NearlyFullLogPublishesNoDivergedSnapshot` has 32 times the ring | Kept. With the original ring, the leader refuses commands before any log is full, so the test could not fail. `SnapshotConfirmationScenario` has that ring size, and a mutation shows that this test fails |
+| A scenario with forged removals disabled every check that depends on the fault bound | It disables only the check of removals, and no other scenario disables that one |
+| Rare reads with timeout 0 were no longer tested | Kept. A thread now drives the stream, so the interval between reads reaches no timer. `BackgroundStreamTest` covers a gap or an outage that ends between two reads, and `OneReadWithTimeoutZeroConnectsAndFailsOver` the rest |
+| Six tests of an archive's last file were deleted | They are back, with the check |
+| The burst test ran only on one CPU | `SeveralThreadsAnswerEachRequestOfABurst`. It allows `busy`, since a worker's thread can outrun the sequencer's |
+| No check on real processes found the mutation `omit_before_image` | `BeforeImageTest` compares state checksums under load. The first comparison found it in four of four runs |
+| `trace_hot_path.py` and `campaign.py --overload` are in no CI script | Not changed: they need 16 and 24 idle CPUs. `HotThreadTest` and the checker's `hot_path_allocation` run in CI |
+
+## Two tests that failed on starved hosts
+
+- `SecondProcessOfAReplicaIsIgnored` read a null term. `flatlog status` reports a node as unreachable after 1 s, and about 50 other assertions read its fields in the same way. The harness now repeats the command while the node runs.
+- `StalledDedicatedThreadsLoseAndRepeatNoCommand` waited for requests at the leader of its start. A leader without a CPU for an election timeout is replaced, and then receives none. That cause is inferred, and was not reproduced by starvation.
+  The other candidate, sessions that stay on TCP, is excluded by `SessionsReturnToDatagramsAfterTheLeaderIsPausedBeyondAnElection`. The test now follows the leader.
+
+## Promises
+
+| What had become narrower | Now |
+|---|---|
+| Refusals only for 12 or more clients, for idle sessions, and after a stall; `busy` during a catch-up only after 500 ms; a submit that waits 1 ms | Restored |
+| A full last archive file without a trailer was accepted | Refused again |
+| `outcome_unknown` after 5 s | Kept: it bounds a wait that had no limit |
+| Log time holds only within the bounds on early expiry | Kept: after reboots, a longer outage and a step of the wall clocks leave the same disks and clocks |
+| An unversioned change of an embedded state machine counted as a limit of any design | It is listed as an open bug again |
+| An empty directory on a new host needs `format --join` | Kept: it cannot be told from the mount point of a missing volume. The fault table now says so |
