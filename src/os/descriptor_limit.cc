@@ -12,9 +12,9 @@ std::size_t raise_descriptor_limit(std::size_t descriptor_count, std::string_vie
   CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
   if (descriptor_count > limit.rlim_max) {
     throw_error(
-        "{} file descriptors are needed, but the hard limit is {}; raise it (ulimit -Hn, or LimitNOFILE in systemd) "
-        "or lower {}",
-        descriptor_count, limit.rlim_max, key);
+        "{} file descriptors are needed, but the hard limit is {}; raise it (ulimit -Hn, or LimitNOFILE in "
+        "systemd){}{}",
+        descriptor_count, limit.rlim_max, key.empty() ? "" : " or lower ", key);
   }
   limit.rlim_cur = limit.rlim_max;
   if (setrlimit(RLIMIT_NOFILE, &limit) != 0) throw_system_error("cannot raise RLIMIT_NOFILE to {}", limit.rlim_max);

@@ -123,6 +123,11 @@ bool is_bbr_available() {
 void set_congestion_control(int socket, CongestionControl control) { try_set_congestion_control(socket, control); }
 
 FileDescriptor bind_socket(const Address& address) {
+  if (is_loopback_host(address.get_host())) return bind_socket(address, std::array{std::string(address.get_host())});
+  return bind_socket(address, std::array<std::string, 2>{"::", "0.0.0.0"});
+}
+
+FileDescriptor bind_socket(const Address& address, std::span<const std::string> numeric_hosts) {
   FileDescriptor socket;
   const auto bind_host = [&](std::string_view host) {
     const std::optional<SocketAddress> local = parse_numeric_address(host, address.port);
@@ -137,11 +142,11 @@ FileDescriptor bind_socket(const Address& address) {
       return bind(socket.get(), local->get_pointer(), local->size_bytes) == 0;
     });
   };
-  const bool is_bound = is_loopback_host(address.get_host())
-                            ? bind_host(address.get_host())
-                            : bind_host("::") || (errno == EAFNOSUPPORT && bind_host("0.0.0.0"));
-  if (!is_bound) throw_bind_error(address);
-  return socket;
+  for (const std::string& host : numeric_hosts) {
+    if (bind_host(host)) return socket;
+    if (errno != EAFNOSUPPORT && errno != EADDRNOTAVAIL) break;
+  }
+  throw_bind_error(address);
 }
 
 void listen_on_socket(int socket, const Address& address) {

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -37,8 +38,11 @@ std::string format_numeric_host(const SocketAddress& address);
 // Returns whether `host` is "localhost" or a numeric loopback address. It resolves no name.
 bool is_loopback_host(std::string_view host);
 
-// Returns a socket that is bound but not listening. Throws Error if the port is in use.
+// Returns a socket that is bound but not listening, on all interfaces unless the host is loopback. Throws Error if the
+// port is in use.
 FileDescriptor bind_socket(const Address& address);
+// The same, on the first of `numeric_hosts` that this machine has.
+FileDescriptor bind_socket(const Address& address, std::span<const std::string> numeric_hosts);
 void listen_on_socket(int socket, const Address& address);
 
 // Returns an unconnected socket with the options of all connections, or a closed one and errno.

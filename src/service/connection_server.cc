@@ -14,13 +14,13 @@ constexpr Nanoseconds kLogIntervalNs = 200 * kMillisecond;
 }  // namespace
 
 ConnectionServer::ConnectionServer(std::string name, const Address& address, const Transport& transport,
-                                   std::size_t max_connection_count, Handler handler)
+                                   std::size_t max_connection_count, Handler handler, ListenScope scope)
     : name_(std::move(name)),
       transport_(transport),
       max_connection_count_(max_connection_count),
       handler_(std::move(handler)) {
   transport.check_server_address(address);
-  listener_ = bind_socket(address);
+  listener_ = scope == ListenScope::kHostOnly ? bind_socket(address, resolve_host(address)) : bind_socket(address);
   listen_on_socket(listener_.get(), address);
   acceptor_ = std::jthread([this](const std::stop_token& stop_token) { accept_connections(stop_token); });
 }
@@ -45,6 +45,10 @@ void ConnectionServer::accept_connections(const std::stop_token& stop_token) {
       workers_.remove_if([](const Worker& worker) { return !worker.connection; });
     }
     if (!has_connection) continue;
+    if (workers_.size() >= max_connection_count_ + kMaxClosingCount) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      continue;
+    }
     try {
       FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (socket.is_open()) {

@@ -10,6 +10,9 @@
 
 namespace flatlog::service {
 
+// kAllInterfaces applies only to a host that is not loopback.
+enum class ListenScope : std::uint8_t { kAllInterfaces, kHostOnly };
+
 // Serves each connection of one port on a thread of its own.
 class ConnectionServer {
  public:
@@ -17,9 +20,12 @@ class ConnectionServer {
   // ConnectionFailure are logged.
   using Handler = std::function<void(ServiceConnection&)>;
 
+  // Replaced connections that may be open beyond `max_connection_count`, until their threads have ended.
+  static constexpr std::size_t kMaxClosingCount = 32;
+
   // `transport` outlives it. Throws Error if it cannot listen.
   ConnectionServer(std::string name, const Address& address, const Transport& transport,
-                   std::size_t max_connection_count, Handler handler);
+                   std::size_t max_connection_count, Handler handler, ListenScope scope = ListenScope::kAllInterfaces);
   ~ConnectionServer();
   ConnectionServer(const ConnectionServer&) = delete;
   ConnectionServer& operator=(const ConnectionServer&) = delete;

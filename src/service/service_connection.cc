@@ -1,5 +1,6 @@
 #include "service/service_connection.h"
 
+#include <fmt/ranges.h>
 #include <openssl/x509v3.h>
 #include <poll.h>
 #include <unistd.h>
@@ -52,7 +53,20 @@ void check_remote_user(int socket) {
               geteuid(), user_id ? std::to_string(*user_id) : "unknown");
 }
 
+std::string describe_closure(const TlsStream* tls) {
+  if (tls == nullptr || !tls->get_fatal_alert()) return "the connection was closed";
+  const TlsStream::Alert& alert = *tls->get_fatal_alert();
+  return describe_alert(alert) + (alert.description == SSL_AD_ACCESS_DENIED
+                                      ? "; use a certificate of this cluster with the role subscriber"
+                                      : "");
+}
+
 }  // namespace
+
+std::vector<std::string> resolve_host(const Address& address) {
+  const std::string host(address.get_host());
+  return parse_numeric_address(host, 0) ? std::vector{host} : lookup_system_host(host);
+}
 
 Address parse_address(std::string_view text, std::string_view option_name) {
   const std::size_t separator = text.rfind(':');
@@ -78,10 +92,7 @@ std::size_t ServiceConnection::read_available(MutableBytes buffer) {
   for (;;) {
     const TransferResult result = tls_ ? tls_->read_bytes(buffer) : receive_from_socket(socket_.get(), buffer);
     if (result.size_bytes != 0) return result.size_bytes;
-    if (result.is_closed) {
-      throw ConnectionFailure(tls_ && tls_->get_fatal_alert() ? describe_alert(*tls_->get_fatal_alert())
-                                                              : "the connection was closed");
-    }
+    if (result.is_closed) throw ConnectionFailure(describe_closure(tls_.get()));
     if (!tls_ || !tls_->has_buffered_input()) wait_for_socket(POLLIN);
   }
 }
@@ -118,7 +129,7 @@ void ServiceConnection::wait_for_socket(short events) const {
   }
 }
 
-Transport::Transport(const Config& config, std::string_view certificate_name)
+Transport::Transport(const Config& config, std::string_view certificate_name, const std::optional<ServerUse>& server)
     : cluster_id_(config.cluster_id), is_insecure_(config.insecure), certificate_name_(certificate_name) {
   if (!config.tls.is_enabled) return;
   const TlsFiles files = get_tls_files(config.tls.directory, certificate_name);
@@ -128,7 +139,12 @@ Transport::Transport(const Config& config, std::string_view certificate_name)
         "--host",
         files.certificate_path.native(), certificate_name);
   }
-  tls_ = std::make_unique<TlsContext>(files, cluster_id_, 0);
+  ServerRequirements requirements;
+  if (server) {
+    server_hosts_.emplace(server->address.get_host());
+    requirements = {std::bind_front(&Transport::check_server_certificate, this), server->dials_servers};
+  }
+  tls_ = std::make_unique<TlsContext>(files, cluster_id_, 0, &expiries_, 1, std::move(requirements));
   revocation_filter_.load_files(*tls_);
 }
 
@@ -142,13 +158,20 @@ void Transport::check_host(const Address& address) const {
 void Transport::check_server_address(const Address& address) const {
   check_host(address);
   if (!tls_) return;
-  const SslPointer ssl = tls_->create_ssl();
-  const std::string host(address.get_host());
-  if (has_host_name(SSL_get_certificate(ssl.get()), host)) return;
-  throw_error(
-      "{0}.pem does not name the host {1}; run `flatlog admin issue-certificate --name {0} --role subscriber --host "
-      "{1}`",
-      certificate_name_, host);
+  server_hosts_.emplace(address.get_host());
+  check_server_certificate(*SSL_get_certificate(tls_->create_ssl().get()));
+}
+
+void Transport::check_server_certificate(X509& certificate) const {
+  const std::string cause = CertificateSubject(certificate).check_role(cluster_id_, CertificateRole::kSubscriber);
+  if (!cause.empty()) throw_error("cannot use {}.pem: {}", certificate_name_, cause);
+  for (const std::string& host : server_hosts_) {
+    if (has_host_name(&certificate, host)) continue;
+    throw_error(
+        "{0}.pem does not name the host {1}; run `flatlog admin issue-certificate --name {0} --role subscriber --host "
+        "{2}`",
+        certificate_name_, host, fmt::join(server_hosts_, ","));
+  }
 }
 
 void Transport::authenticate_client(ServiceConnection& connection) const {
@@ -172,8 +195,7 @@ std::unique_ptr<ServiceConnection> Transport::dial_server(const Address& address
   check_host(address);
   const std::string host(address.get_host());
   std::string cause = "the name has no address";
-  for (const std::string& numeric_host :
-       parse_numeric_address(host, 0) ? std::vector{host} : lookup_system_host(host)) {
+  for (const std::string& numeric_host : resolve_host(address)) {
     try {
       const SocketAddress remote = parse_numeric_address(numeric_host, address.port).value();
       auto connection = std::make_unique<ServiceConnection>(create_socket(remote.storage.ss_family));
@@ -209,12 +231,21 @@ void Transport::run_handshake(ServiceConnection& connection, SslPointer ssl, Tls
     connection.wait_for_socket(SSL_want_write(&handshake.get_ssl()) ? POLLOUT : POLLIN);
   }
   const CertificateSubject subject = handshake.get_remote_subject();
-  const std::string cause = subject.check_role(cluster_id_, CertificateRole::kSubscriber);
-  if (!cause.empty()) throw Error(cause);
+  if (const std::string cause = subject.check_role(cluster_id_, CertificateRole::kSubscriber); !cause.empty()) {
+    connection.tls_->fail_connection(SSL_AD_ACCESS_DENIED);
+    throw Error(cause);
+  }
+  const auto check_revocation = [&] {
+    if (!revocation_filter_.is_revoked(subject.get_stamp())) return;
+    connection.tls_->fail_connection(SSL_AD_CERTIFICATE_REVOKED);
+    throw_error("the certificate {} is revoked", subject.get_display_name());
+  };
+  check_revocation();  // The registration would shut the socket down before the alert.
   connection.registration_ = revocation_filter_.register_socket(connection.socket_.get(), subject.get_stamp(),
                                                                 get_remote_authority_id(handshake.get_ssl()));
-  if (revocation_filter_.is_revoked(subject.get_stamp())) {
-    throw_error("the certificate {} is revoked", subject.get_display_name());
+  check_revocation();
+  if (side == TlsSide::kAccepting) {
+    connection.tls_->set_certificate_use(tls_->record_client_certificate(handshake.get_ssl()));
   }
   connection.remote_certificate_.reset(SSL_get1_peer_certificate(&handshake.get_ssl()));
   connection.remote_name_hash_ = subject.get_stamp().name_hash;

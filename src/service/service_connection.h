@@ -16,6 +16,9 @@ namespace flatlog::service {
 // Parses HOST:PORT or [IPV6]:PORT. Throws Error that names `option_name`.
 Address parse_address(std::string_view text, std::string_view option_name);
 
+// Returns the numeric addresses of the host. Throws Error. It may block.
+std::vector<std::string> resolve_host(const Address& address);
+
 // The connection has ended, or its deadline has passed.
 class ConnectionFailure : public Error {
  public:
@@ -60,16 +63,24 @@ class ServiceConnection {
   Nanoseconds deadline_ns_ = 0;
 };
 
+struct ServerUse {
+  Address address;  // Of the first port.
+  bool dials_servers = false;
+};
+
 // Applies `tls` and `insecure` of cluster.toml. Both sides of a TLS connection need the role subscriber, and a server's
-// certificate must name its host. Thread-safe, except for reload_certificates.
+// certificate must name its host. Thread-safe, except that one thread calls check_server_address and
+// reload_certificates.
 class Transport {
  public:
   // Plaintext for everyone.
   Transport() = default;
   // With TLS, it presents `certificate_name`.pem. Throws Error if the files are invalid.
-  Transport(const Config& config, std::string_view certificate_name);
+  Transport(const Config& config, std::string_view certificate_name,
+            const std::optional<ServerUse>& server = std::nullopt);
 
-  // Throws Error if plaintext is not allowed on `address`, or if the certificate cannot serve its host.
+  // Throws Error if plaintext is not allowed on `address`, or if the certificate cannot serve its host. Later
+  // certificates must serve it too.
   void check_server_address(const Address& address) const;
   // Completes the handshake of an accepted connection. Throws Error with the cause of a refusal.
   void authenticate_client(ServiceConnection& connection) const;
@@ -80,15 +91,21 @@ class Transport {
   void add_revocations(std::span<const CertificateStamp> revocations);
   // With TLS, no client is accepted until this is called with true, and false closes all connections.
   void set_accepts_clients(bool accepts_clients);
+  // For a server: the expiries of its certificate, its CA and its clients' certificates.
+  [[nodiscard]] CertificateStatus get_certificate_status(std::int64_t now_s) { return expiries_.get_status(now_s); }
+  [[nodiscard]] const std::string& get_certificate_name() const { return certificate_name_; }
   [[nodiscard]] bool has_access_control() const { return tls_ || !is_insecure_; }
 
  private:
   void check_host(const Address& address) const;
+  void check_server_certificate(X509& certificate) const;
   void run_handshake(ServiceConnection& connection, SslPointer ssl, TlsSide side) const;
 
   ClusterId cluster_id_ = 0;
   bool is_insecure_ = true;
   std::string certificate_name_;
+  mutable std::set<std::string> server_hosts_;
+  CertificateExpiries expiries_;
   std::unique_ptr<TlsContext> tls_;
   mutable RevocationFilter revocation_filter_;
   std::atomic<bool> accepts_clients_ = false;

@@ -80,12 +80,13 @@ AuthorityId get_remote_authority_id(const SSL& ssl) {
 }
 
 TlsContext::TlsContext(TlsFiles files, ClusterId cluster_id, ReplicaId node_id, CertificateExpiries* expiries,
-                       std::size_t max_session_count)
+                       std::size_t max_session_count, ServerRequirements requirements)
     : files_(std::move(files)),
       cluster_id_(cluster_id),
       node_id_(node_id),
       expiries_(expiries),
       max_session_count_(max_session_count),
+      requirements_(std::move(requirements)),
       file_versions_(read_file_versions()),
       context_(load_context()),
       is_promoted_(!has_learner_certificate(*context_)) {}
@@ -158,7 +159,7 @@ void TlsContext::reload_changed_files() {
   if (file_versions == file_versions_) return;
   try {
     ContextPointer context = load_context();
-    // load_context checks this only for a node.
+    // load_context checks this only for a server.
     const X509* certificate = SSL_CTX_get0_certificate(context.get());
     if (X509_cmp_current_time(X509_get0_notBefore(certificate)) > 0) {
       throw_error("{} is not yet valid", files_.certificate_path.native());
@@ -207,21 +208,25 @@ TlsContext::ContextPointer TlsContext::load_context() const {
       SSL_CTX_use_PrivateKey_file(context.get(), files_.key_path.c_str(), SSL_FILETYPE_PEM) == 1 &&
           SSL_CTX_check_private_key(context.get()) == 1,
       fmt::format("load {} as the unencrypted key of {}", files_.key_path.native(), files_.certificate_path.native()));
-  if (node_id_ != 0) validate_node_certificate(*context);
+  if (node_id_ != 0 || requirements_.check_certificate) validate_server_certificate(*context);
   return context;
 }
 
-void TlsContext::validate_node_certificate(SSL_CTX& context) const {
+void TlsContext::validate_server_certificate(SSL_CTX& context) const {
   X509* certificate = SSL_CTX_get0_certificate(&context);
   const std::string& path = files_.certificate_path.native();
-  if (const std::string cause = CertificateSubject(*certificate).check_node(cluster_id_, node_id_); !cause.empty()) {
+  if (node_id_ == 0) {
+    requirements_.check_certificate(*certificate);
+  } else if (const std::string cause = CertificateSubject(*certificate).check_node(cluster_id_, node_id_);
+             !cause.empty()) {
     throw_error("cannot use {}: {}", path, cause);
   }
   STACK_OF(X509)* intermediates = nullptr;
   SSL_CTX_get0_chain_certs(&context, static_cast<void*>(&intermediates));
-  // A node both accepts and dials, so its certificate must be valid for both purposes.
+  std::vector purposes{"ssl_server"};
+  if (node_id_ != 0 || requirements_.dials_servers) purposes.push_back("ssl_client");
   OpensslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier;
-  for (const char* purpose : {"ssl_server", "ssl_client"}) {
+  for (const char* purpose : purposes) {
     verifier.reset(X509_STORE_CTX_new());
     check_openssl(
         verifier != nullptr &&

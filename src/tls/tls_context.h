@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -18,14 +19,21 @@ using AuthorityId = std::uint64_t;
 // Returns the CA that verified the remote certificate of `ssl`, whose handshake is complete, or of the resumed session.
 AuthorityId get_remote_authority_id(const SSL& ssl);
 
+// What a server other than a node requires of its own certificate, besides being current and issued by the CA.
+struct ServerRequirements {
+  std::function<void(X509&)> check_certificate;  // Throws Error.
+  bool dials_servers = false;
+};
+
 // The TLS settings and certificates of one Network. Thread-safe, except for reload_changed_files.
 class TlsContext {
  public:
   // Throws Error if a file is invalid. A node's certificate must also be current, issued by the CA,
   // and name `cluster_id` and `node_id`. `node_id` is 0 in a client. A node records its own and its clients'
-  // expiries in `expiries`, if set, and can resume the last `max_session_count` sessions.
+  // expiries in `expiries`, if set, and can resume the last `max_session_count` sessions. Another server sets
+  // `requirements`, which every load checks, and records its expiries likewise.
   TlsContext(TlsFiles files, ClusterId cluster_id, ReplicaId node_id, CertificateExpiries* expiries = nullptr,
-             std::size_t max_session_count = 1);
+             std::size_t max_session_count = 1, ServerRequirements requirements = {});
   ~TlsContext();
   TlsContext(const TlsContext&) = delete;
   TlsContext& operator=(const TlsContext&) = delete;
@@ -54,7 +62,7 @@ class TlsContext {
 
   [[nodiscard]] ContextPointer load_context() const;
   // Also records its expiry, so it is the last step of a load.
-  void validate_node_certificate(SSL_CTX& context) const;
+  void validate_server_certificate(SSL_CTX& context) const;
   [[nodiscard]] std::string read_file_versions() const;
 
   TlsFiles files_;
@@ -62,6 +70,7 @@ class TlsContext {
   ReplicaId node_id_;
   CertificateExpiries* expiries_;
   std::size_t max_session_count_;
+  ServerRequirements requirements_;
   std::string file_versions_;          // Of the files in use.
   std::string refused_file_versions_;  // Of the files whose refusal was last logged.
   std::mutex mutex_;

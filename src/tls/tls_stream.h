@@ -55,6 +55,8 @@ class TlsStream : public ResourceAllocated {
   // Allocates buffers of several records, so that a bulk transfer needs fewer system calls.
   void enlarge_buffers();
   void send_close_notification();
+  // Ends the connection with a fatal alert, an SSL_AD_ code.
+  void fail_connection(int alert_description);
   // Keeps the result of CertificateExpiries::record_client_expiry for the life of the stream.
   void set_certificate_use(std::shared_ptr<const void> use) { certificate_use_ = std::move(use); }
 
@@ -66,7 +68,6 @@ class TlsStream : public ResourceAllocated {
   void process_record();
   void process_alert(Bytes content);
   void process_handshake_fragment(Bytes content);
-  void fail_connection(int alert_description);
 
   void seal_data(Bytes bytes);
   void append_record(TlsContentType type, Bytes content);
