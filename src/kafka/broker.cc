@@ -6,7 +6,7 @@ namespace flatlog::kafka {
 namespace {
 
 constexpr Nanoseconds kIdleTimeoutNs = 600 * kSecond;  // Kafka's default, below which clients close idle connections.
-constexpr Nanoseconds kWriteTimeoutNs = 60 * kSecond;
+constexpr Nanoseconds kTransferTimeoutNs = 60 * kSecond;  // Of one message.
 constexpr std::int16_t kMaxApiVersionsVersion = 3;
 
 BrokerOptions validate_options(BrokerOptions options) {
@@ -97,20 +97,31 @@ void Broker::serve_connection(service::ServiceConnection& connection) {
   const bool is_above_limit = ++client_count_ > kMaxClientConnectionCount;
   const auto decrement_count = [](std::atomic<std::size_t>* count) { --*count; };
   std::unique_ptr<std::atomic<std::size_t>, decltype(decrement_count)> client_slot(&client_count_);
-  connection.set_timeout(is_above_limit ? kPeerTimeoutNs : kIdleTimeoutNs);
-  std::string message = receive_message(connection, kMaxRequestBytes);
+  BufferReservation request_reservation(buffer_budget_);
+  BufferReservation response_reservation(buffer_budget_);
+  client.reserve_records = std::bind_front(&BufferReservation::reserve_records, &response_reservation);
+  const auto receive_request = [&](Nanoseconds timeout_ns) {
+    connection.set_timeout(timeout_ns);
+    const std::size_t size_bytes = receive_size(connection, kMaxRequestBytes);
+    request_reservation.reserve_message(size_bytes);
+    connection.set_timeout(std::min(timeout_ns, kTransferTimeoutNs));
+    return receive_message(connection, size_bytes);
+  };
+  std::string message = receive_request(is_above_limit ? kPeerTimeoutNs : kIdleTimeoutNs);
   if (static_cast<ApiKey>(Reader(message).read_int16()) == ApiKey::kPollPeer) {
     client_slot.reset();
   } else if (is_above_limit && transport_.has_access_control()) {
     // Without access control, the ConnectionServer replaces the oldest connection instead.
     throw ProtocolError(fmt::format("the limit of {} connections is reached", kMaxClientConnectionCount));
   }
-  for (;; message = receive_message(connection, kMaxRequestBytes)) {
+  for (;; message = receive_request(kIdleTimeoutNs)) {
     Writer response = answer_request(std::exchange(message, {}), client);
-    connection.set_timeout(kWriteTimeoutNs);
+    request_reservation.reserve_message(0);
+    response_reservation.reserve_message(response.get_message().size());
+    connection.set_timeout(kTransferTimeoutNs);
     response.send_frame(connection);
+    response_reservation.reserve_message(0);
     if (client.closes_after_response) return;
-    connection.set_timeout(kIdleTimeoutNs);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "events/event_store.h"
+#include "kafka/buffer_budget.h"
 #include "kafka/fetch_error_gate.h"
 #include "kafka/group_coordinator.h"
 #include "kafka/instance_set.h"
@@ -30,6 +31,8 @@ struct ClientState {
   bool closes_after_response = false;
   std::uint64_t certificate_name_hash = 0;  // 0 without TLS.
   std::function<bool(std::string_view)> may_serve_host = [](std::string_view /*host*/) { return true; };
+  // BufferReservation::reserve_records of the present response.
+  std::function<std::size_t(std::size_t)> reserve_records = std::identity();
 };
 
 inline constexpr std::size_t kMaxClientConnectionCount = 1024;
@@ -194,6 +197,7 @@ class Broker {
   BrokerOptions options_;
   const service::Transport& transport_;
   std::atomic<std::size_t> client_count_ = 0;
+  BufferBudget buffer_budget_;
   OffsetStore offsets_;
   InstanceSet instances_;
   TopicApi topics_;

@@ -294,7 +294,7 @@ void InstanceSet::poll_peer(Peer& peer, const std::stop_token& stop_token) {
     connection->set_timeout(kPeerTimeoutNs);
     request.send_frame(*connection);
 
-    const std::string message = receive_message(*connection, kMaxResponseBytes);
+    const std::string message = receive_message(*connection, receive_size(*connection, kMaxEncodedOffsetBytes));
     Reader response(message, message.size());
     response.read_int32();
     if (const std::string_view name = response.read_string(); name != stream_name_) {

@@ -55,6 +55,7 @@ void order_after_commit(CommittedOffset& offset, const CommittedOffset& previous
 }  // namespace
 
 void write_offsets(Writer& writer, const std::vector<CommittedOffset>& offsets) {
+  writer.set_size_limit(kMaxEncodedOffsetBytes);
   writer.write_array(offsets, [&](const CommittedOffset& offset) {
     writer.write_string(offset.group_id);
     writer.write_int32(offset.partition);

@@ -15,6 +15,9 @@ namespace flatlog::kafka {
 inline constexpr std::int64_t kNoOffset = -1;
 inline constexpr std::size_t kMaxOffsetMetadataBytes = 4096;
 inline constexpr std::size_t kMaxOffsetStoreBytes = 8 * kMebibyte;
+// Of the file and of an answer to a peer. Instances that cannot reach each other each accept kMaxOffsetStoreBytes, and
+// a merge keeps the union, since a group without its offset would skip events.
+inline constexpr std::size_t kMaxEncodedOffsetBytes = 128 * kMebibyte;
 
 // The certificate that made a commit.
 struct OffsetOwner {

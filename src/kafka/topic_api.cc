@@ -16,6 +16,7 @@ using events::PartitionIndex;
 constexpr std::int64_t kLatestTimestamp = -1;
 constexpr std::int64_t kEarliestTimestamp = -2;
 constexpr std::int32_t kMaxFetchBytes = 8 * kMebibyte;
+constexpr std::size_t kPartitionHeaderBytes = 42;
 constexpr Nanoseconds kMaxFetchWaitNs = 60 * kSecond;
 // Covers the error of EventStore::get_up_to_date_time_ns, which is a few network delays.
 constexpr Nanoseconds kBeyondLogMarginNs = 5 * kSecond;
@@ -202,26 +203,26 @@ void TopicApi::answer_fetch(Exchange& exchange) {
                           static_cast<Offset>(offset), read_size()};
   });
   auto fetches = topics | std::views::values | std::views::join;
-  // Equal shares, since clients need not rotate the order of the partitions.
   const auto fetch_count = static_cast<std::size_t>(std::ranges::distance(fetches));
-  for (PartitionFetch& fetch : fetches) {
-    fetch.max_bytes = std::min(fetch.max_bytes, max_bytes / fetch_count);
-  }
 
   std::size_t response_bytes = 0;
   for (;;) {
     const Index last_index = store_.get_status().last.index;
     const ErrorCode role_error = check_leadership();
+    const std::size_t reserved_bytes = exchange.client.reserve_records(max_bytes);
     bool is_final = false;
     for (PartitionFetch& fetch : fetches) {
+      // Equal shares, since clients need not rotate the order of the partitions.
+      fetch.max_bytes = std::min(fetch.max_bytes, reserved_bytes / fetch_count);
       if (fetch.error == kNone) fetch.error = role_error;
-      if (fetch.error == kNone) read_partition(fetch, max_bytes, response_bytes);
+      if (fetch.error == kNone) read_partition(fetch, reserved_bytes, response_bytes);
       if (fetch.error == kNone && fetch.next_offset > events::get_offset_after(last_index) &&
           is_beyond_log(fetch, exchange.client)) {
         fetch.error = kOffsetOutOfRange;
       }
       is_final |= fetch.error != kNone || fetch.is_full;
     }
+    exchange.client.reserve_records(response_bytes);
     const Nanoseconds remaining_ns = deadline_ns - read_monotonic_ns();
     if (is_final || response_bytes >= min_bytes || remaining_ns <= 0 || exchange.client.is_closed()) break;
     store_.wait_for_entry_after(last_index, std::min(remaining_ns, kWaitSliceNs));
@@ -230,6 +231,7 @@ void TopicApi::answer_fetch(Exchange& exchange) {
   separate_errors_from_records(fetches, exchange.client.error_gate);
 
   Writer& response = exchange.response;
+  response.reserve_bytes(response_bytes + ((fetch_count + 1) * kPartitionHeaderBytes) + options_.topic.size());
   exchange.write_throttle_time(1);
   if (exchange.version >= 7) {
     response.write_error(kNone);
@@ -266,6 +268,7 @@ void TopicApi::write_partition(PartitionFetch& fetch, Exchange& exchange) {
   response.write_int32(0);                               // Aborted transactions.
   if (exchange.version >= 11) response.write_int32(-1);  // Preferred replica.
   response.write_bytes(records);
+  std::ignore = std::exchange(fetch.records, {});  // An assignment would keep its memory.
 }
 
 // A partition's first event may exceed its share, and a response's first event may exceed both limits.

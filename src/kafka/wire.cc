@@ -26,8 +26,8 @@ void append_integer(std::string& output, std::int64_t value, std::size_t size_by
 
 void Writer::write_sized(std::string_view bytes, std::size_t size_field_bytes) {
   CHECK_LT(bytes.size(), std::size_t{1} << ((8 * size_field_bytes) - 1));
-  if (frame_.size() + bytes.size() > kMaxResponseBytes) {
-    throw ProtocolError(fmt::format("the response would exceed {} bytes", kMaxResponseBytes));
+  if (frame_.size() + bytes.size() > max_size_bytes_) {
+    throw ProtocolError(fmt::format("the response would exceed {} bytes", max_size_bytes_));
   }
   append_integer(frame_, std::ssize(bytes), size_field_bytes);
   frame_.append(bytes);
@@ -40,7 +40,7 @@ void Writer::send_frame(service::ServiceConnection& connection) {
   connection.write_bytes(std::as_bytes(std::span(frame_)));
 }
 
-std::string receive_message(service::ServiceConnection& connection, std::size_t max_size_bytes) {
+std::size_t receive_size(service::ServiceConnection& connection, std::size_t max_size_bytes) {
   std::array<char, 4> size_field{};
   connection.read_bytes(std::as_writable_bytes(std::span(size_field)));
   const auto size_bytes =
@@ -51,6 +51,10 @@ std::string receive_message(service::ServiceConnection& connection, std::size_t 
                     "protocol, and both or neither TLS",
                     size_bytes, max_size_bytes));
   }
+  return size_bytes;
+}
+
+std::string receive_message(service::ServiceConnection& connection, std::size_t size_bytes) {
   std::string message(size_bytes, '\0');
   connection.read_bytes(std::as_writable_bytes(std::span(message)));
   return message;

@@ -120,7 +120,7 @@ class Reader {
 // Appends the low `size_bytes` of `value`.
 void append_integer(std::string& output, std::int64_t value, std::size_t size_bytes);
 
-// Builds a frame: a 32-bit size and a message. Its methods throw ProtocolError above kMaxResponseBytes.
+// Builds a frame: a 32-bit size and a message. Its methods throw ProtocolError above its size limit.
 class Writer {
  public:
   void write_int8(std::int64_t value) { append_integer(frame_, value, 1); }
@@ -138,6 +138,8 @@ class Writer {
     for (auto&& element : elements) write_element(element);
   }
 
+  void set_size_limit(std::size_t size_bytes) { max_size_bytes_ = size_bytes; }
+  void reserve_bytes(std::size_t size_bytes) { frame_.reserve(frame_.size() + size_bytes); }
   [[nodiscard]] std::string_view get_message() const { return std::string_view(frame_).substr(kSizeFieldBytes); }
   void send_frame(service::ServiceConnection& connection);
 
@@ -147,9 +149,12 @@ class Writer {
   void write_sized(std::string_view bytes, std::size_t size_field_bytes);
 
   std::string frame_ = std::string(kSizeFieldBytes, '\0');
+  std::size_t max_size_bytes_ = kMaxResponseBytes;
 };
 
-// Returns the message of the next frame. Throws ProtocolError if it is larger than `max_size_bytes`.
-std::string receive_message(service::ServiceConnection& connection, std::size_t max_size_bytes);
+// Returns the size of the next frame's message. Throws ProtocolError if it is larger than `max_size_bytes`.
+std::size_t receive_size(service::ServiceConnection& connection, std::size_t max_size_bytes);
+// Returns the message that follows that size.
+std::string receive_message(service::ServiceConnection& connection, std::size_t size_bytes);
 
 }  // namespace flatlog::kafka

@@ -30,6 +30,18 @@ TEST_F(OffsetStoreTest, CommitReplacesThatOfAPeerWhoseClockIsAhead) {
   EXPECT_EQ(loaded.metadata, "note");
 }
 
+TEST_F(OffsetStoreTest, MergeAboveTheLimitIsStoredAndRefusesOnlyNewOffsets) {
+  std::vector<CommittedOffset> offsets;
+  while (offsets.size() * kMaxOffsetMetadataBytes < 2 * kMaxOffsetStoreBytes) {
+    offsets.push_back({std::to_string(offsets.size()), 0, 1, std::string(kMaxOffsetMetadataBytes, 'a')});
+  }
+  store_.merge_offsets(offsets);
+  EXPECT_FALSE(store_.commit_offsets({{"new", 0, 1}}, 1));
+  while (!store_.wait_until_durable(store_.get_sequence(), kMillisecond)) ASSERT_FALSE(store_.has_write_failure());
+  EXPECT_EQ(OffsetStore(directory_.get_path()).list_offsets().size(), offsets.size());
+  EXPECT_TRUE(store_.commit_offsets({{"0", 0, 2}}, 1));
+}
+
 TEST_F(OffsetStoreTest, LogOrdersConcurrentCommitsBeforeTheWallClock) {
   const Nanoseconds future_ns = LinuxClock().get_wall_ns() + (3600 * kSecond);
   const auto merge_offset = [&](std::int64_t offset, Nanoseconds version, Index log_index) {

@@ -1,0 +1,20 @@
+# Each unread fetch took 9 MiB
+
+**Found by.** An independent model tester of the event server.
+
+**Symptom.** 150 unread fetches added 1,302 to 1,641 MiB.
+
+**Cause.** Nothing limited the sum of the responses. Requests of 2 MiB, other responses of up to 16 MiB, and the buffer for a whole stored slice had
+the same mistake.
+
+**Fix.** `BufferBudget` has 256 MiB for what exceeds 128 KiB of a message. A fetch gets an eighth of what is free of the first half, and keeps only
+what it has filled while it waits. Another message that does not fit closes its connection. A request must arrive within 60 s of its size. Slices are
+read in parts of 64 KiB.
+
+**Failed attempt.** The budget alone passed the case with 327 MiB, but three rounds of 1,000 unread fetches reached 799, 1,144 and 1,313 MiB: each of
+glibc's 256 arenas kept its largest responses. With 8 arenas the rounds reach 375, 397 and 401 MiB. A fixed `M_MMAP_THRESHOLD` gave 243 MiB, but
+faults every page of every response.
+
+**Cost.** While slow consumers hold the budget, the others' fetches shrink to 112 KiB.
+
+**Test.** `BufferBudgetTest`, `test_unread_fetches_shorten_later_ones_and_stop_no_consumer`, `EventStoreTest.StoredEventsThatExceedOneReadAreIntact`.
