@@ -41,12 +41,17 @@ PartitionIndex compute_partition(Bytes key, PartitionIndex partition_count) {
   return ((hash ^ (hash >> 15)) & 0x7FFF'FFFF) % partition_count;
 }
 
+std::size_t get_event_size_bytes(Bytes bytes) {
+  if (bytes.size() < sizeof(EventHeader)) return sizeof(EventHeader);
+  const std::uint32_t sizes = load_struct<EventHeader>(bytes).sizes;
+  return sizeof(EventHeader) + (sizes % (1U << kKeySizeBits)) + (sizes >> kKeySizeBits);
+}
+
 std::optional<Event> take_event(Bytes& bytes) {
-  if (bytes.size() < sizeof(EventHeader)) return std::nullopt;
+  const std::size_t size_bytes = get_event_size_bytes(bytes);
+  if (size_bytes > bytes.size()) return std::nullopt;
   const auto header = load_struct<EventHeader>(bytes);
   const std::size_t key_size_bytes = header.sizes % (1U << kKeySizeBits);
-  const std::size_t size_bytes = sizeof(header) + key_size_bytes + (header.sizes >> kKeySizeBits);
-  if (size_bytes > bytes.size()) return std::nullopt;
   const Bytes content = std::exchange(bytes, bytes.subspan(size_bytes)).first(size_bytes).subspan(sizeof(header));
   return Event{header.offset, header.timestamp_ns, content.first(key_size_bytes), content.subspan(key_size_bytes)};
 }
@@ -85,6 +90,31 @@ std::uint64_t BlockHeader::count_bytes(PartitionIndex partition) const {
 BlockHeader make_origin_header(const EntryPosition& position, PartitionIndex partition_count) {
   const Offset offset = get_offset_after(position.index);
   return {position, position, std::vector<Slice>(partition_count, {offset, offset})};
+}
+
+std::size_t EventBlock::get_memory_bytes() const {
+  return sizeof(EventBlock) + (partitions.size() * (sizeof(Slice) + sizeof(partitions.front()))) +
+         header.count_bytes() + unused_bytes;
+}
+
+bool EventBlock::try_prepend_block(const EventBlock& previous) {
+  for (PartitionIndex partition = 0; partition < partitions.size(); ++partition) {
+    const Bytes events = previous.get_events(partition);
+    if (!events.empty() && events.data() + events.size() != partitions[partition].get()) return false;
+  }
+  header.previous = previous.header.previous;
+  for (PartitionIndex partition = 0; partition < partitions.size(); ++partition) {
+    const Slice& previous_slice = previous.header.slices[partition];
+    if (previous_slice.size_bytes == 0) continue;
+    Slice& slice = header.slices[partition];
+    slice.start_offset = previous_slice.start_offset;
+    slice.start_position = previous_slice.start_position;
+    slice.size_bytes += previous_slice.size_bytes;
+    partitions[partition] = previous.partitions[partition];
+  }
+  event_count += previous.event_count;
+  unused_bytes += previous.unused_bytes;
+  return true;
 }
 
 BlockBuilder::BlockBuilder(const BlockHeader& previous_header)
@@ -131,6 +161,7 @@ MutableBytes BlockBuilder::extend_slice(PartitionIndex partition, std::size_t si
   std::size_t& capacity_bytes = capacities_[partition];
   std::uint64_t& used_bytes = block_.header.slices[partition].size_bytes;
   if (used_bytes + size_bytes > capacity_bytes) {
+    block_.unused_bytes += capacity_bytes;
     capacity_bytes = std::max(kMinBufferBytes, 2 * (used_bytes + size_bytes));
     const auto buffer = std::make_shared_for_overwrite<std::byte[]>(capacity_bytes);  // NOLINT(*-avoid-c-arrays)
     copy_bytes({buffer.get(), capacity_bytes}, block_.get_events(partition));
@@ -154,6 +185,7 @@ EventBlock BlockBuilder::take_block() {
     capacities_[partition] -= size_bytes;
   }
   block_.event_count = 0;
+  block_.unused_bytes = 0;
   size_bytes_ = 0;
   return block;
 }

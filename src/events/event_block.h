@@ -33,6 +33,8 @@ class CorruptEvents : public Error {
   using Error::Error;
 };
 
+// Returns the size of the first event of `bytes`, or of an event's header if they are shorter. It is not verified.
+std::size_t get_event_size_bytes(Bytes bytes);
 // Removes the first event from `bytes`, which are from a file. Returns nullopt if it is incomplete or has a wrong
 // checksum.
 std::optional<Event> take_stored_event(Bytes& bytes);
@@ -75,11 +77,17 @@ struct EventBlock {
   [[nodiscard]] Bytes get_events(PartitionIndex partition) const {
     return {partitions[partition].get(), header.slices[partition].size_bytes};
   }
+  // Returns the memory that the block keeps allocated.
+  [[nodiscard]] std::size_t get_memory_bytes() const;
+  // Extends the block by its predecessor. Returns false, and changes nothing, unless their events are adjacent in
+  // memory.
+  [[nodiscard]] bool try_prepend_block(const EventBlock& previous);
 
   BlockHeader header;
   // Each points into a buffer that it shares with the partition's adjacent blocks.
   std::vector<std::shared_ptr<std::byte>> partitions;
   std::size_t event_count = 0;
+  std::size_t unused_bytes = 0;  // At the ends of the buffers that its slices outgrew.
 };
 
 // Collects the events of consecutive entries.

@@ -1,6 +1,7 @@
 #include "events/event_store.h"
 
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <random>
@@ -18,10 +19,13 @@ constexpr std::uint64_t kFormatVersion = 1;
 constexpr PartitionIndex kDefaultPartitionCount = 16;
 constexpr std::uint64_t kMinBlockBytes = 4 * kMebibyte;  // Unless flush_interval_ns passes first.
 constexpr std::uint64_t kMaxBlockBytes = 16 * kMebibyte;
-constexpr std::uint64_t kMaxPendingBytes = 256 * kMebibyte;
+constexpr std::uint64_t kMaxMergedBlockBytes = 64 * kKibibyte;     // A read scans its slice from the start.
+constexpr std::uint64_t kMaxPendingMemoryBytes = 232 * kMebibyte;  // The builder and the writer have further buffers.
+constexpr std::size_t kReadSizeBytes = 64 * kKibibyte;
 constexpr std::uint64_t kMaxSegmentBytes = 256 * kMebibyte;
 constexpr Nanoseconds kMaxSegmentAgeNs = 3600 * kSecond;
 constexpr int kMinSegmentsPerRetention = 8;
+constexpr Nanoseconds kIndexCheckIntervalNs = 100 * kMillisecond;
 constexpr Nanoseconds kMaxCurrentAgeNs = 10 * kSecond;
 
 struct IdentityFile {
@@ -43,6 +47,22 @@ std::vector<std::filesystem::path> list_segment_paths(const std::filesystem::pat
   return paths;
 }
 
+// Omits files on another volume, and those that are deleted meanwhile.
+std::uint64_t count_index_bytes(const std::filesystem::path& directory) {
+  struct stat directory_status{};
+  stat(directory.c_str(), &directory_status);
+  std::uint64_t size_bytes = 0;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory / kIndexDirectoryName, error);
+       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    struct stat status{};
+    if (stat(entry->path().c_str(), &status) == 0 && status.st_dev == directory_status.st_dev) {
+      size_bytes += static_cast<std::uint64_t>(status.st_size);
+    }
+  }
+  return size_bytes;
+}
+
 // Log time lags after an outage or a restore, so an old timestamp alone does not prove that an event is old.
 bool was_written_before(const EventSegment& segment, Nanoseconds wall_time_ns) {
   std::error_code error;
@@ -61,17 +81,25 @@ struct EventStore::SliceSource {
 
   // Visits the events from `offset` on in `size_bytes` from `position` of the slice. Returns whether to continue.
   [[nodiscard]] bool visit_events(Offset offset, EventLocation location, const Visitor& visit_event) const {
-    const std::uint64_t start = location.position - slice.start_position;
+    const std::uint64_t end_position = location.position + location.size_bytes;
     std::unique_ptr<std::byte[]> buffer;  // NOLINT(*-avoid-c-arrays): a vector would write the bytes twice.
     Bytes bytes;
     if (block) {
-      bytes = block->get_events(location.partition).subspan(start, location.size_bytes);
-    } else {
-      buffer = std::make_unique_for_overwrite<std::byte[]>(location.size_bytes);  // NOLINT(*-avoid-c-arrays)
-      segment->read_slice(*stored, start, {buffer.get(), location.size_bytes});
-      bytes = {buffer.get(), location.size_bytes};
+      bytes =
+          block->get_events(location.partition).subspan(location.position - slice.start_position, location.size_bytes);
     }
-    for (; !bytes.empty(); location.position += location.size_bytes) {
+    for (; location.position < end_position; location.position += location.size_bytes) {
+      // A slice can have megabytes, and a thousand connections can read at once.
+      const auto needs_read = [&] {
+        return bytes.size() < std::min(get_event_size_bytes(bytes), end_position - location.position);
+      };
+      while (needs_read()) {
+        const std::size_t size_bytes =
+            std::min(std::max(get_event_size_bytes(bytes), kReadSizeBytes), end_position - location.position);
+        buffer = std::make_unique_for_overwrite<std::byte[]>(size_bytes);  // NOLINT(*-avoid-c-arrays)
+        segment->read_slice(*stored, location.position - slice.start_position, {buffer.get(), size_bytes});
+        bytes = {buffer.get(), size_bytes};
+      }
       const std::size_t remaining_bytes = bytes.size();
       const std::optional<Event> event = block ? take_event(bytes) : take_stored_event(bytes);
       if (!event) {
@@ -101,7 +129,12 @@ EventStore::EventStore(EventStoreOptions options) : options_(std::move(options))
   if (flock(directory_lock_.get(), LOCK_EX | LOCK_NB) != 0) {
     throw_system_error("cannot lock directory {}, which another instance may be using", options_.directory.native());
   }
-  if (options_.retention_bytes == 0) options_.retention_bytes = std::filesystem::space(options_.directory).capacity / 2;
+  if (options_.retention_bytes == 0) {
+    const std::uint64_t volume_bytes = std::filesystem::space(options_.directory).capacity;
+    options_.retention_bytes = volume_bytes / 2;
+    max_bytes_with_index_ = volume_bytes / 8 * 7;
+  }
+  max_stored_bytes_ = options_.retention_bytes;
   load_identity();
   load_segments();
   origin_ = segments_.empty() ? create_origin(options_.directory) : load_origin(options_.directory);
@@ -169,13 +202,20 @@ void EventStore::add_segment(const BlockHeader& header) {
 }
 
 void EventStore::append_block(EventBlock block) {
-  auto shared_block = std::make_shared<const EventBlock>(std::move(block));
   std::unique_lock lock(mutex_);
-  progress_condition_.wait(lock, [&] { return pending_bytes_ < kMaxPendingBytes || writer_failure_; });
+  progress_condition_.wait(lock, [&] { return pending_memory_bytes_ < kMaxPendingMemoryBytes || writer_failure_; });
   if (writer_failure_) std::rethrow_exception(writer_failure_);
-  pending_bytes_ += shared_block->header.count_bytes();
-  appended_event_count_ += shared_block->event_count;
-  pending_blocks_.push_back(std::move(shared_block));
+  pending_bytes_ += block.header.count_bytes();
+  appended_event_count_ += block.event_count;
+  // A block's header can be a hundred times as large as its events.
+  if (pending_blocks_.size() > writing_block_count_ &&
+      pending_blocks_.back()->header.count_bytes() < kMaxMergedBlockBytes &&
+      block.try_prepend_block(*pending_blocks_.back())) {
+    pending_memory_bytes_ -= pending_blocks_.back()->get_memory_bytes();
+    pending_blocks_.pop_back();
+  }
+  pending_memory_bytes_ += block.get_memory_bytes();
+  pending_blocks_.push_back(std::make_shared<const EventBlock>(std::move(block)));
   const bool is_block_full = pending_bytes_ >= kMinBlockBytes;
   lock.unlock();
   append_condition_.notify_all();
@@ -227,11 +267,14 @@ void EventStore::run_writer(const std::stop_token& stop_token) try {
 void EventStore::write_pending_blocks() {
   std::vector<std::shared_ptr<const EventBlock>> blocks;
   std::uint64_t size_bytes = 0;
+  std::uint64_t memory_bytes = 0;
   std::unique_lock lock(mutex_);
   for (auto block = pending_blocks_.begin(); block != pending_blocks_.end() && size_bytes < kMaxBlockBytes; ++block) {
     blocks.push_back(*block);
     size_bytes += (*block)->header.count_bytes();
+    memory_bytes += (*block)->get_memory_bytes();
   }
+  writing_block_count_ = blocks.size();
   lock.unlock();
   if (blocks.empty()) return;
   EventSegment& segment = *segments_.back();
@@ -239,13 +282,24 @@ void EventStore::write_pending_blocks() {
   segment.append_blocks(blocks);
   lock.lock();
   pending_blocks_.erase(pending_blocks_.begin(), pending_blocks_.begin() + std::ssize(blocks));
+  writing_block_count_ = 0;
   pending_bytes_ -= size_bytes;
+  pending_memory_bytes_ -= memory_bytes;
   stored_bytes_ += segment.get_size_bytes() - previous_size_bytes;
   durable_header_ = segment.get_last_header();
   lock.unlock();
 }
 
+// The index keeps the keys of deleted events until a compaction, whose output needs further space.
+void EventStore::update_size_limit() {
+  if (max_bytes_with_index_ == 0 || read_monotonic_ns() < next_index_check_time_ns_) return;
+  next_index_check_time_ns_ = read_monotonic_ns() + kIndexCheckIntervalNs;
+  const std::uint64_t index_bytes = std::min(count_index_bytes(options_.directory), max_bytes_with_index_);
+  max_stored_bytes_ = std::min(options_.retention_bytes, max_bytes_with_index_ - index_bytes);
+}
+
 void EventStore::apply_retention() {
+  update_size_limit();
   EventSegment& newest = *segments_.back();
   const bool is_full =
       newest.get_size_bytes() >= std::min(kMaxSegmentBytes, options_.retention_bytes / kMinSegmentsPerRetention) ||
@@ -253,7 +307,7 @@ void EventStore::apply_retention() {
           std::min(kMaxSegmentAgeNs, options_.retention_ns / kMinSegmentsPerRetention);
   const auto delete_expired_segments = [&] {
     const Nanoseconds min_timestamp_ns = LinuxClock().get_wall_ns() - options_.retention_ns;
-    while (segments_.size() > 1 && (stored_bytes_ > options_.retention_bytes ||
+    while (segments_.size() > 1 && (stored_bytes_ > max_stored_bytes_ ||
                                     (segments_[1]->get_first_header().previous.timestamp_ns < min_timestamp_ns &&
                                      was_written_before(*segments_.front(), min_timestamp_ns)))) {
       std::unique_lock lock(mutex_);
@@ -280,6 +334,7 @@ StoreStatus EventStore::get_status() const {
           .last = get_newest_header().last,
           .durable_index = durable_header_.last.index,
           .size_bytes = stored_bytes_,
+          .max_size_bytes = max_stored_bytes_,
           .appended_event_count = appended_event_count_};
 }
 

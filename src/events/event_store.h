@@ -13,12 +13,15 @@
 
 namespace flatlog::events {
 
+// The subdirectory of the history index.
+inline constexpr std::string_view kIndexDirectoryName = "history";
+
 struct EventStoreOptions {
   std::filesystem::path directory;
   ClusterId cluster_id = 0;
   PartitionIndex partition_count = 0;  // 0: that of the directory, or the default for a new one.
   Nanoseconds retention_ns = kNoDeadline;
-  std::uint64_t retention_bytes = 0;  // 0: half of the volume.
+  std::uint64_t retention_bytes = 0;  // 0: half of the volume, and seven eighths together with the index.
   Nanoseconds flush_interval_ns = kSecond;
 };
 
@@ -40,6 +43,7 @@ struct StoreStatus {
   EntryPosition last;   // up to this one.
   Index durable_index = 0;
   std::uint64_t size_bytes = 0;
+  std::uint64_t max_size_bytes = 0;
   std::uint64_t appended_event_count = 0;  // Since the process started.
 };
 
@@ -110,6 +114,7 @@ class EventStore {
   [[nodiscard]] std::optional<SliceSource> find_slice(PartitionIndex partition, Offset offset) const;
   void run_writer(const std::stop_token& stop_token);
   void write_pending_blocks();
+  void update_size_limit();
   void apply_retention();
   void add_segment(const BlockHeader& header);
 
@@ -118,7 +123,10 @@ class EventStore {
   StoreIdentity identity_;
   std::uint64_t stream_id_ = 0;
   std::atomic<Nanoseconds> up_to_date_time_ns_ = 0;
-  Nanoseconds segment_start_time_ns_ = 0;  // Monotonic.
+  Nanoseconds segment_start_time_ns_ = 0;   // Monotonic.
+  std::uint64_t max_bytes_with_index_ = 0;  // 0 unless the retention is the default.
+  Nanoseconds next_index_check_time_ns_ = 0;
+  std::atomic<std::uint64_t> max_stored_bytes_ = 0;
 
   mutable std::mutex mutex_;
   mutable std::condition_variable append_condition_;
@@ -129,7 +137,9 @@ class EventStore {
   BlockHeader durable_header_;
   StreamOrigin origin_;
   bool is_origin_unsaved_ = false;
+  std::size_t writing_block_count_ = 0;  // The first of pending_blocks_, which the writer has taken.
   std::uint64_t pending_bytes_ = 0;
+  std::uint64_t pending_memory_bytes_ = 0;
   std::uint64_t stored_bytes_ = 0;
   std::uint64_t appended_event_count_ = 0;
   std::uint64_t requested_flush_count_ = 0;

@@ -92,13 +92,16 @@ rocksdb::Options make_options(const RetentionFilter& filter) {
   options.unordered_write = true;  // The shards do not wait for each other.
   options.max_background_jobs = 6;
   options.max_write_buffer_number = 4;
-  options.max_open_files = 512;
+  options.max_open_files = kMaxOpenFileCount;
   options.info_log = std::make_shared<ErrorLogger>();
   options.compression = rocksdb::kLZ4Compression;
   options.compaction_filter = &filter;
   options.periodic_compaction_seconds = std::uint64_t{24} * 3600;
   // Leveled compaction rewrites random keys several times as often.
   options.compaction_style = rocksdb::kCompactionStyleUniversal;
+  // By default, the keys of deleted events triple the index, and a compaction allocates up to 1 GiB in advance.
+  options.compaction_options_universal.max_size_amplification_percent = 100;
+  options.allow_fallocate = false;
   options.level0_file_num_compaction_trigger = 12;
   options.level0_slowdown_writes_trigger = 40;
   options.level0_stop_writes_trigger = 60;

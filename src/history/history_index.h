@@ -8,6 +8,8 @@ namespace flatlog::history {
 
 enum class KeyKind : std::uint8_t { kAccount = 1, kId = 2, kHold = 3 };
 
+inline constexpr int kMaxOpenFileCount = 512;
+
 struct HistoryQuery {
   KeyKind kind{};
   ledger::HoldId key{};                         // An account is in `low`.

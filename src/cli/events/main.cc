@@ -35,8 +35,9 @@ void run_events(EventsArguments arguments) {
   events::ExtensionFactory create_extension;
   if (!arguments.http_address.empty()) {
     if (!is_ledger) throw_error(R"(--http-address needs state_machine="ledger", not "{}")", config.state_machine);
-    create_extension = history::make_history_extension(
-        options.directory / "history", service::parse_address(arguments.http_address, "--http-address"), *publisher);
+    create_extension =
+        history::make_history_extension(options.directory / events::kIndexDirectoryName,
+                                        service::parse_address(arguments.http_address, "--http-address"), *publisher);
   }
   report_index_errors("a new --directory with --from", arguments.is_json,
                       [&] { run_extended_server(options, *publisher, create_extension); });

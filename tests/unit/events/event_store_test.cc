@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <malloc.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -253,6 +254,82 @@ TEST(EventStoreTest, ConcurrentReaderSeesEveryEventOrAGap) {
       offset = events->back().offset + 1;
     }
   }
+}
+
+TEST(EventStoreTest, SmallUnwrittenBlocksShareOneHeader) {
+  constexpr Index kEntryCount = 5000;
+  const ScopedDirectory directory(create_unique_directory("/dev/shm", "flatlog-events-"));
+  EventStore store({.directory = directory.get_path(), .partition_count = 256, .flush_interval_ns = 3600 * kSecond});
+  store.start_stream({});
+  BlockBuilder builder(store.get_last_header());
+  const std::size_t initial_bytes = mallinfo2().uordblks;
+  for (Index index = 1; index <= kEntryCount; ++index) {
+    builder.start_entry({index});
+    if (index % 2 == 0) builder.publish_event({}, view_bytes(index));
+    store.append_block(builder.take_block());
+  }
+  // Each header has 12 KiB.
+  EXPECT_LT(mallinfo2().uordblks, initial_bytes + (4 * kMebibyte));
+}
+
+TEST(EventStoreTest, MergedBlocksKeepTheirEventsAndLocations) {
+  constexpr Index kEntryCount = 4000;
+  TestEventStore test;
+  test.store->start_stream(test.get_position(0));
+  BlockBuilder builder(test.store->get_last_header());
+  for (Index index = 1; index <= kEntryCount; ++index) {
+    builder.start_entry(test.get_position(index));
+    for (const OwnedEvent& event : test.make_events(index))
+      builder.publish_event(view_text(event.key), view_text(event.value));
+    test.store->append_block(builder.take_block());
+    if (index == 100) test.store->flush_blocks();
+  }
+  for (int pass = 0; pass < 2; ++pass, test.store->flush_blocks()) {
+    for (PartitionIndex partition = 0; partition < TestEventStore::kPartitionCount; ++partition) {
+      EXPECT_EQ(test.read_events(partition, 0), test.get_expected_events(partition, 0, kEntryCount));
+      EXPECT_TRUE(test.store->read_events(partition, 0, [&](const Event& event, const EventLocation& location) {
+        EXPECT_TRUE(test.store->read_event(event.offset, location, [](const auto&...) { return true; }));
+        return true;
+      }));
+    }
+  }
+}
+
+TEST(EventStoreTest, StoredEventsThatExceedOneReadAreIntact) {
+  TestEventStore test;
+  test.store->start_stream(test.get_position(0));
+  BlockBuilder builder(test.store->get_last_header());
+  std::vector<OwnedEvent> expected;
+  // The second event's header crosses the end of the first read.
+  for (const std::size_t size_bytes : {(64 * kKibibyte) - 30, kMaxEventBytesPerEntry, std::size_t{0}, 64 * kKibibyte}) {
+    const EntryPosition position = test.get_position(expected.size() + 1);
+    expected.push_back({position.index * kMaxEventsPerEntry, position.timestamp_ns, "", std::string(size_bytes, 'a')});
+    builder.start_entry(position);
+    builder.publish_event({}, view_text(expected.back().value));
+  }
+  test.store->append_block(builder.take_block());
+  test.store->flush_blocks();
+  EXPECT_EQ(test.read_events(compute_partition({}, TestEventStore::kPartitionCount), 0), expected);
+}
+
+TEST(EventStoreTest, DefaultRetentionLeavesSpaceForTheIndex) {
+  TestEventStore test({.retention_bytes = 64 * kKibibyte});
+  const fs::path index_directory = test.directory.get_path() / kIndexDirectoryName;
+  const std::uint64_t volume_bytes = fs::space(test.directory.get_path()).capacity;
+  fs::create_directory(index_directory);
+  std::ofstream(index_directory / "1.sst").close();
+  const auto find_first_index = [&](std::uint64_t retention_bytes, std::uint64_t index_bytes) {
+    fs::resize_file(index_directory / "1.sst", index_bytes);  // It is sparse.
+    test.options.retention_bytes = retention_bytes;
+    test.reopen_store();
+    test.store->flush_blocks();
+    return test.store->get_status().first.index;
+  };
+  test.append_entries(30);
+  test.store->flush_blocks();
+  EXPECT_EQ(find_first_index(0, volume_bytes / 4 * 3), 0);
+  EXPECT_EQ(find_first_index(kMebibyte, volume_bytes / 8 * 7), 0);
+  EXPECT_EQ(find_first_index(0, volume_bytes / 8 * 7), 30);
 }
 
 TEST(BlockBuilderTest, LimitsOfOneEntryAreErrors) {
