@@ -9,6 +9,12 @@ groups:
         annotations:
           summary: An event server does not answer scrapes.
           description: Read its log. Without an archive, it must return before the cluster recycles its next entry.
+      - alert: FlatlogEventsRestarting
+        expr: changes(flatlog_start_timestamp_seconds{job=~"events.*"}[15m]) > 2
+        labels: {severity: critical}
+        annotations:
+          summary: An event server has restarted three times within 15 minutes.
+          description: Its log names the cause of each exit. Every start resets its other alerts.
       - alert: FlatlogEventsStale
         expr: flatlog_events_source_age_seconds > 10
         for: 1m
@@ -24,13 +30,13 @@ groups:
           description: Serve them from an instance with --archive and --from, or reset the group's offsets.
       - alert: FlatlogEventsGroupNearRetention
         expr: >
-          flatlog_events_group_lag_entries > on (job, instance) group_left
-          0.8 * (flatlog_events_last_index - flatlog_events_first_index)
+          flatlog_events_group_lag_entries * on (job, instance) group_left flatlog_events_retention_ratio
+          > on (job, instance) group_left 0.8 * (flatlog_events_last_index - flatlog_events_first_index)
           and on (job, instance) flatlog_events_is_primary == 1
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: A group has not read the oldest fifth of the retained events.
+          summary: A group's unread events take four fifths of the retention.
           description: Start its consumers, raise the retention, or delete the group.
       - alert: FlatlogEventsDamaged
         expr: increase(flatlog_events_read_failures_total[5m]) > 0 or increase(flatlog_history_failures_total[5m]) > 0

@@ -1,12 +1,15 @@
 #include "event_server/event_server.h"
 
+#include <malloc.h>
+
 #include "base/logging.h"
+#include "client/process_metrics.h"
 #include "config/config_file.h"
 #include "disk/volatile_storage.h"
 #include "event_server/revocation_store.h"
 #include "events/event_follower.h"
 #include "kafka/broker.h"
-#include "net/linux_network.h"
+#include "os/descriptor_limit.h"
 #include "os/linux_clock.h"
 #include "os/private_directory.h"
 #include "os/stop_signals.h"
@@ -18,7 +21,15 @@ namespace events {
 namespace {
 
 constexpr std::size_t kMaxMetricsConnectionCount = 64;
-constexpr std::size_t kMinDescriptorCount = 1024;
+// For the store's own files, the archives, and the connections to nodes and peers.
+constexpr std::size_t kSpareDescriptorCount = 352;
+// A Kafka connection has a socket, and reads one segment at a time.
+constexpr std::size_t kMinDescriptorCount =
+    (2 * (kafka::kMaxConnectionCount + service::ConnectionServer::kMaxClosingCount)) + kMaxMetricsConnectionCount +
+    service::ConnectionServer::kMaxClosingCount + kMaxExtensionDescriptorCount + kSpareDescriptorCount;
+static_assert(kMinDescriptorCount <= 4096, "Linux's default hard limit must suffice");
+// By default, glibc has eight for each core, and each keeps the memory of its threads' largest responses.
+constexpr int kMaxArenaCount = 8;
 constexpr Nanoseconds kPollIntervalNs = 100 * kMillisecond;
 constexpr Nanoseconds kReloadIntervalNs = 500 * kMillisecond;
 
@@ -50,9 +61,11 @@ kafka::BrokerOptions make_broker_options(const EventServerOptions& options) {
 class EventServer {
  public:
   EventServer(const EventServerOptions& options, EventPublisher& publisher, const ExtensionFactory& create_extension)
-      : config_(load_config(options.config_path)),
+      : retention_s_(options.retention_s),
+        config_(load_config(options.config_path)),
         broker_options_(make_broker_options(options)),
-        transport_(config_, options.certificate_name),
+        transport_(config_, options.certificate_name,
+                   service::ServerUse{broker_options_.address, !options.peer_addresses.empty()}),
         store_(make_store_options(options, config_)),
         revocations_(options.directory, transport_, options.follows_log ? &config_ : nullptr, store_),
         follower_(options.follows_log
@@ -64,10 +77,13 @@ class EventServer {
         kafka_server_("kafka", broker_options_.address, transport_, kafka::kMaxConnectionCount,
                       std::bind_front(&kafka::Broker::serve_connection, &broker_)) {
     if (options.metrics_port == 0) return;
-    metrics_server_.emplace("metrics", make_address(config_.metrics_host, options.metrics_port), metrics_transport_,
-                            kMaxMetricsConnectionCount, [this](service::ServiceConnection& connection) {
-                              serve_http(connection, std::bind_front(&EventServer::answer_probe, this));
-                            });
+    metrics_server_.emplace(
+        "metrics", make_address(config_.metrics_host, options.metrics_port), metrics_transport_,
+        kMaxMetricsConnectionCount,
+        [this](service::ServiceConnection& connection) {
+          serve_http(connection, std::bind_front(&EventServer::answer_probe, this));
+        },
+        service::ListenScope::kHostOnly);
   }
 
   void run_until_signal(const StopSignals& signals) {
@@ -98,6 +114,11 @@ class EventServer {
     if (path == "/metrics") return {200, format_metrics(), "text/plain; version=0.0.4"};
     if (path == "/livez") return {200, "live\n", "text/plain"};
     if (path != "/readyz") return {404, "the paths are /metrics, /livez and /readyz\n", "text/plain"};
+    const std::int64_t now_s = std::time(nullptr);
+    const CertificateStatus certificates = transport_.get_certificate_status(now_s);
+    if (config_.tls.is_enabled && std::min(certificates.node_expiry_s, certificates.authority_expiry_s) < now_s) {
+      return {503, "not ready: this instance's certificate or its CA has expired; renew it\n", "text/plain"};
+    }
     if (store_.is_current()) return {200, "ready\n", "text/plain"};
     return {503, "not ready: the events are not current; see this instance's log\n", "text/plain"};
   }
@@ -106,6 +127,9 @@ class EventServer {
     const StoreStatus status = store_.get_status();
     const kafka::BrokerCounters& counters = broker_.get_counters();
     MetricsWriter writer;
+    add_start_time_metric(writer);
+    add_certificate_metrics(writer, transport_.get_certificate_name(),
+                            transport_.get_certificate_status(std::time(nullptr)));
     writer.add_gauge(
         "events_source_age_seconds",
         convert_to_seconds(read_monotonic_ns() - std::max(store_.get_up_to_date_time_ns(), start_time_ns_)),
@@ -113,9 +137,7 @@ class EventServer {
     writer.add_gauge("events_first_index", status.first.index + 1, "The first index whose events are retained.");
     writer.add_gauge("events_last_index", status.last.index, "The last index whose events are published.");
     writer.add_gauge("events_durable_index", status.durable_index, "The last index whose events are on disk.");
-    writer.add_gauge("events_retained_seconds",
-                     convert_to_seconds(status.last.timestamp_ns - status.first.timestamp_ns),
-                     "The log time that the retained events cover.");
+    if (status.has_started) write_retention(writer, status);
     writer.add_gauge("events_stored_bytes", status.size_bytes, "The size of the event files.");
     writer.add_counter("events_published_total", status.appended_event_count, "Events computed by this process.");
     writer.add_counter("events_sent_total", counters.sent_event_count, "Events sent to Kafka consumers.");
@@ -138,6 +160,38 @@ class EventServer {
     return writer.get_text();
   }
 
+  void write_retention(MetricsWriter& writer, const StoreStatus& status) {
+    const std::optional<Nanoseconds> first_time_ns = find_first_time_ns(status);
+    writer.add_gauge(
+        "events_retained_seconds",
+        convert_to_seconds(first_time_ns ? std::max<Nanoseconds>(status.last.timestamp_ns - *first_time_ns, 0) : 0),
+        "The log time that the retained events cover.");
+    const double age_s = convert_to_seconds(first_time_ns ? LinuxClock().get_wall_ns() - *first_time_ns : 0);
+    const double size_ratio =
+        static_cast<double>(status.size_bytes) / static_cast<double>(std::max<std::uint64_t>(status.max_size_bytes, 1));
+    writer.add_gauge("events_retention_ratio",
+                     std::min(std::max(age_s / static_cast<double>(retention_s_), size_ratio), 1.0),
+                     "The used part of the retention's time or size, whichever is larger. At 1, events are deleted.");
+  }
+
+  // The position before the log's first entry has no time, so this then takes that of the first event.
+  std::optional<Nanoseconds> find_first_time_ns(const StoreStatus& status) {
+    if (status.first.timestamp_ns != 0) return status.first.timestamp_ns;
+    if (first_event_time_ns_ == kNoDeadline) {
+      Nanoseconds time_ns = kNoDeadline;
+      for (PartitionIndex partition = 0; partition < store_.get_partition_count(); ++partition) {
+        try {
+          if (const auto event = store_.find_event_by_time(partition, 1))
+            time_ns = std::min(time_ns, event->timestamp_ns);
+        } catch (const Error&) {  // NOLINT(bugprone-empty-catch): damaged events must not fail the scrape.
+        }
+      }
+      first_event_time_ns_ = time_ns;
+    }
+    const Nanoseconds time_ns = first_event_time_ns_;
+    return time_ns == kNoDeadline ? std::nullopt : std::optional(time_ns);
+  }
+
   void write_group_lags(MetricsWriter& writer, const StoreStatus& status) const {
     std::map<std::string, Index> lags;
     for (const kafka::CommittedOffset& committed : broker_.get_offsets().list_offsets()) {
@@ -155,6 +209,8 @@ class EventServer {
   }
 
   Nanoseconds start_time_ns_ = read_monotonic_ns();
+  std::uint64_t retention_s_;
+  std::atomic<Nanoseconds> first_event_time_ns_ = kNoDeadline;
   Config config_;
   kafka::BrokerOptions broker_options_;
   service::Transport transport_;
@@ -174,7 +230,8 @@ void run_extended_server(const EventServerOptions& options, EventPublisher& publ
                          const ExtensionFactory& create_extension) {
   const StopSignals signals;
   ignore_write_signals();
-  reserve_descriptors(kMinDescriptorCount);
+  raise_descriptor_limit(kMinDescriptorCount);
+  mallopt(M_ARENA_MAX, kMaxArenaCount);
   EventServer server(options, publisher, create_extension);
   try {
     server.run_until_signal(signals);

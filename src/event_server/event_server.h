@@ -6,6 +6,9 @@
 
 namespace flatlog::events {
 
+// The most descriptors that an extension may have open.
+inline constexpr std::size_t kMaxExtensionDescriptorCount = 1408;
+
 // A further service on the stored events. It keeps its dependencies out of the library for embedded state machines.
 class ServerExtension {
  public:

@@ -16,6 +16,9 @@ using events::get_offset_after;
 using events::Offset;
 
 constexpr std::size_t kMaxConnectionCount = 256;
+// A connection has a socket, and reads up to two segments at a time.
+static_assert((3 * (kMaxConnectionCount + service::ConnectionServer::kMaxClosingCount)) + kMaxOpenFileCount <=
+              events::kMaxExtensionDescriptorCount);
 constexpr std::uint64_t kDefaultLimit = 100;
 constexpr std::uint64_t kMaxLimit = 1000;
 constexpr Index kMaxQueryIndex = (~Offset{0} / kMaxEventsPerEntry) - 1;
