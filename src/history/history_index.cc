@@ -10,6 +10,7 @@
 #include "base/checksum.h"
 #include "base/logging.h"
 #include "events/ledger_publisher.h"
+#include "os/linux_clock.h"
 #include "os/private_directory.h"
 
 namespace flatlog::history {
@@ -23,6 +24,7 @@ using events::Offset;
 constexpr std::size_t kShardCount = 4;
 constexpr Index kMaxEntriesPerWrite = 65'536;
 constexpr std::size_t kMaxCandidateCount = 10'000;  // Of one page, with those that fail a condition.
+constexpr Nanoseconds kSizeCheckIntervalNs = 100 * kMillisecond;
 constexpr std::uint64_t kFormatVersion = 1;
 
 // The value is an EventLocation. With kind 0, `hash` is a shard, and the value is a ShardRecord.
@@ -102,6 +104,7 @@ rocksdb::Options make_options(const RetentionFilter& filter) {
   // By default, the keys of deleted events triple the index, and a compaction allocates up to 1 GiB in advance.
   options.compaction_options_universal.max_size_amplification_percent = 100;
   options.allow_fallocate = false;
+  options.max_subcompactions = 4;  // A full compaction must be several times as fast as the insertions.
   options.level0_file_num_compaction_trigger = 12;
   options.level0_slowdown_writes_trigger = 40;
   options.level0_stop_writes_trigger = 60;
@@ -137,6 +140,7 @@ class HistoryIndex::Implementation {
       check_status(rocksdb::DestroyDB(directory_, make_options(filter_)));
       CHECK(open_database());
     }
+    max_size_bytes_ = std::filesystem::space(directory_).capacity / 5 * 2;
     for (std::size_t shard = 0; shard < kShardCount; ++shard) {
       threads_[shard] =
           std::jthread([this, shard](const std::stop_token& stop_token) { run_shard(shard, stop_token); });
@@ -247,10 +251,26 @@ class HistoryIndex::Implementation {
     return record;
   }
 
+  // If compactions are slower than the insertions, the keys of deleted events would otherwise displace all events.
+  [[nodiscard]] bool must_wait_for_compaction() const {
+    std::uint64_t compaction_count = 0;
+    database_->GetIntProperty(rocksdb::DB::Properties::kNumRunningCompactions, &compaction_count);
+    return compaction_count != 0 && get_size_bytes() > max_size_bytes_;
+  }
+
   void run_shard(std::size_t shard, const std::stop_token& stop_token) {
     pthread_setname_np(pthread_self(), "history-index");
+    Nanoseconds next_size_check_time_ns = 0;
     for (std::string logged_cause; !stop_token.stop_requested();) {
       try {
+        filter_.first_offset = get_first_retained_offset(store_);
+        if (read_monotonic_ns() >= next_size_check_time_ns) {
+          if (must_wait_for_compaction()) {
+            std::this_thread::sleep_for(std::chrono::nanoseconds(kSizeCheckIntervalNs));
+            continue;
+          }
+          next_size_check_time_ns = read_monotonic_ns() + kSizeCheckIntervalNs;
+        }
         store_.wait_for_entry_after(complete_indexes_[shard], 100 * kMillisecond);
         index_entries(shard);
         std::this_thread::sleep_for(std::chrono::milliseconds(1));  // For larger writes.
@@ -267,7 +287,6 @@ class HistoryIndex::Implementation {
   void index_entries(std::size_t shard) {
     const events::StoreStatus status = store_.get_status();
     if (status.last.index <= complete_indexes_[shard]) return;
-    filter_.first_offset = events::get_offset_after(status.first.index);
     const Index previous_index = std::max(complete_indexes_[shard].load(), status.first.index);
     const Index last_index = std::min(status.last.index, previous_index + kMaxEntriesPerWrite);
     std::vector<std::pair<IndexKey, EventLocation>> rows;
@@ -306,6 +325,7 @@ class HistoryIndex::Implementation {
 
   std::filesystem::path directory_;
   const EventStore& store_;
+  std::uint64_t max_size_bytes_ = 0;
   RetentionFilter filter_;
   std::unique_ptr<rocksdb::DB> database_;
   std::array<std::atomic<Index>, kShardCount> complete_indexes_{};

@@ -18,3 +18,11 @@ faults every page of every response.
 **Cost.** While slow consumers hold the budget, the others' fetches shrink to 112 KiB.
 
 **Test.** `BufferBudgetTest`, `test_unread_fetches_shorten_later_ones_and_stop_no_consumer`, `EventStoreTest.StoredEventsThatExceedOneReadAreIntact`.
+
+**Speed.** `scripts/measure_events.py --rate 306000 --duration-s 6 --lag`, three alternating runs on a shared machine with emulated storage (not durable).
+The last columns include the other changes since 0.4.0, such as background saves. Every run followed 300,000 entries/s.
+
+| Workload | 0.4.0: cores | Lag, p99 | Now: cores | Lag, p99 |
+|---|---|---|---|---|
+| `peak.toml --consumers 4` | 1.58, 1.54, 1.49 | 19, 13, 17 ms | 1.78, 1.63, 1.62 | 17, 13, 8 ms |
+| `card-day.toml --history` | 4.70, 4.75, 4.63 | 15, 16, 34 ms | 4.80, 4.76, 4.92 | 11, 58, 10 ms |
