@@ -62,6 +62,11 @@ class BatchLoader {
   }
 
   BatchLoadResult load_rows() {
+    if (file_.rows.empty()) {
+      // It binds no name, so that the whole file can follow a copy that was cut after its header.
+      if (file_.ids.name_id && read_claim(*file_.ids.name_id)) throw RefusedFileError(kNameConflictMessage);
+      return {};
+    }
     card::BatchResult batch = read_batch(file_.ids.batch_id);
     const std::uint64_t earlier_row_count = batch.next_row - 1U;
     claim_file(earlier_row_count != 0);

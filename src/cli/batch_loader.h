@@ -30,7 +30,6 @@ struct BatchLoadResult {
 };
 
 // Throws RefusedFileError, and Error if the load cannot continue. It can always be repeated.
-// Precondition: `file` has a row.
 BatchLoadResult load_batch(EventLoop& loop, const ClearingFile& file, const BatchLoaderOptions& options);
 
 }  // namespace flatlog

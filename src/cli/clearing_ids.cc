@@ -31,7 +31,8 @@ std::uint8_t get_encoding_flags(std::string_view text) {
   constexpr std::uint8_t kNonAscii = 1;
   constexpr std::uint8_t kDecomposed = 2;
   constexpr std::uint8_t kNotUtf8 = 4;
-  std::uint8_t flags = 0;
+  constexpr std::uint8_t kQuestionMark = 8;
+  std::uint8_t flags = text.find('?') == std::string_view::npos ? 0 : kQuestionMark;
   int continuation_count = 0;  // Of the bytes that the current UTF-8 sequence still needs.
   for (std::string_view rest = text; !rest.empty(); rest.remove_prefix(1)) {
     const int leading_one_count = std::countl_one(static_cast<std::uint8_t>(rest.front()));
@@ -62,12 +63,13 @@ TextChecksums hash_text(std::string_view text, std::string& buffer) {
     if (is_visible_ascii(rest.front()) && !starts_with_combining_mark(rest.substr(1))) buffer += rest.front();
   }
   const std::uint64_t ascii_checksum = hash_string(buffer);
-  if (buffer.size() == text.size()) return {ascii_checksum, ascii_checksum};
+  const std::uint64_t portable_checksum = std::erase(buffer, '?') == 0 ? ascii_checksum : hash_string(buffer);
+  if (buffer.size() == text.size()) return {ascii_checksum, ascii_checksum, ascii_checksum};
   buffer.clear();
   for (std::string_view rest = text; !rest.empty(); rest.remove_prefix(1)) {
     if (!rest.starts_with("\r\n")) buffer += rest.front() == '\r' ? '\n' : rest.front();
   }
-  return {hash_string(buffer), ascii_checksum, get_encoding_flags(text)};
+  return {hash_string(buffer), ascii_checksum, portable_checksum, get_encoding_flags(text)};
 }
 
 ClearingHasher::ClearingHasher(std::string batch_name) : batch_name_(std::move(batch_name)) {
@@ -91,7 +93,7 @@ void ClearingHasher::add_row(const ClearingRow& row, const RowText& text) {
   std::array<std::uint64_t, 8> row_fields = fields;
   row_fields.back() = text.reference_checksums.exact;
   row_checksum_sum_ += compute_checksum(view_bytes(row_fields), 0);
-  row_fields.back() = text.reference_checksums.ascii;
+  row_fields.back() = text.reference_checksums.portable;
   ascii_row_checksum_sum_ += compute_checksum(view_bytes(row_fields), 0);
   encoding_flags_ |= text.reference_checksums.encoding_flags;
   transfer_checksum_sum_ += compute_checksum(view_bytes(fields).first(kTransferBytes), 0);

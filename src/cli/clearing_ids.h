@@ -19,7 +19,7 @@ struct ClearingIds {
   std::optional<ledger::card::Id> name_id;  // Covers only the name, if there is one.
   std::uint64_t content_digest = 0;         // Covers batch_id and the exact text.
   ledger::card::Id rows_id;                 // Covers the rows in any order, without the name and the ignored columns.
-  // Like rows_id, but of the references it covers only the visible ASCII characters, which are equal in each encoding.
+  // Like rows_id, but of the references it covers only the portable characters, which are equal in each encoding.
   ledger::card::Id ascii_rows_id;
   std::uint8_t encoding_flags = 0;  // Of all references.
   // What version 0.4.0 claimed for a load with this name, and for one without a name. They cover only accounts, amounts
@@ -31,8 +31,9 @@ struct ClearingIds {
 // All fields are 0 for an empty text, and equal for all line endings.
 struct TextChecksums {
   std::uint64_t exact = 0;
-  std::uint64_t ascii = 0;  // Of the unaccented, visible ASCII characters.
-  // 0 for ASCII. Otherwise it differs between composed UTF-8, decomposed UTF-8 and legacy encodings.
+  std::uint64_t ascii = 0;     // Of the unaccented, visible ASCII characters.
+  std::uint64_t portable = 0;  // The same without `?`, which replaces the characters that an encoding lacks.
+  // 0 for ASCII without `?`. Otherwise it differs between composed UTF-8, decomposed UTF-8 and legacy encodings.
   std::uint8_t encoding_flags = 0;
 };
 

@@ -254,7 +254,9 @@ std::size_t count_integers(std::string_view row_text, char delimiter) {
     const std::string_view cell = row_text.substr(offset, row_text.find(delimiter, offset) - offset);
     const std::size_t start = cell.find_first_not_of(" \t\"\r\n");
     const std::size_t end = cell.find_last_not_of(" \t\"\r\n");
-    if (start != std::string_view::npos && cell.find_first_not_of("0123456789", start) > end) ++count;
+    // A spreadsheet saves a long integer as 4.11111E+15.
+    const char* characters = cell.find("E+") == std::string_view::npos ? "0123456789" : "0123456789.,E+";
+    if (start != std::string_view::npos && cell.find_first_not_of(characters, start) > end) ++count;
     offset += cell.size() + 1;
   }
   return count;

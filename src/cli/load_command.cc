@@ -91,8 +91,7 @@ void run_load(const LoadArguments& arguments) {
   Json report = describe_file(file);
   if (arguments.only_checks) return print_report(arguments, report);
   Json declines = Json::array();
-  const auto [earlier_row_count, batch] =
-      file.rows.empty() ? BatchLoadResult() : book_file(arguments, config, file, declines);
+  const auto [earlier_row_count, batch] = book_file(arguments, config, file, declines);
   report.update({{"earlier_row_count", earlier_row_count},
                  {"applied_count", batch.applied_count},
                  {"applied_sum", batch.applied_sum},

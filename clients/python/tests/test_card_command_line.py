@@ -87,7 +87,7 @@ def test_copies_of_a_file_are_booked_once(open_ledger):
         process = load_bytes(cluster.config_path, content)
         assert process.returncode == 0 and json.loads(process.stdout) == report | {"earlier_row_count": 10}, content
     reversed_text = format_csv([ROWS[0], *ROWS[:0:-1]])
-    edited_rows = (ROWS[:-1], ROWS[:3], ROWS + ROWS[2:3], ROWS[:1] + ROWS[2:], [row[:-1] for row in ROWS])
+    edited_rows = (ROWS[:-1], ROWS[:3], ROWS[:1], ROWS + ROWS[2:3], ROWS[:1] + ROWS[2:], [row[:-1] for row in ROWS])
     for content in (
         *(format_csv(rows).encode() for rows in edited_rows), reversed_text.encode(), text.encode("cp1252"),
         unicodedata.normalize("NFD", text).encode(), text.replace(",300,", ",301,").encode(),
@@ -129,6 +129,23 @@ def test_legacy_copy_with_only_symbols_is_refused_under_another_name(open_ledger
     text = HEADER.strip() + f",reference\n1,2,5,840,{reference}\n"
     assert load_bytes(cluster.config_path, text.encode()).returncode == 0
     assert "in another encoding" in load_bytes(cluster.config_path, text.encode("cp1252"), name="tuesday").stderr
+    assert get_posted(ledger) == [-5, 5, 0]
+
+
+@pytest.mark.parametrize("reference", ["Żabka Łódź", "Плата", "Café Łódź?"])
+def test_copy_with_replaced_characters_is_refused_under_another_name(open_ledger, reference):
+    cluster, ledger = open_ledger()
+    text = HEADER.strip() + f",reference\n1,2,5,840,{reference}\n"
+    assert load_bytes(cluster.config_path, text.encode()).returncode == 0
+    copy = text.encode("cp1252", errors="replace")
+    assert "in another encoding" in load_bytes(cluster.config_path, copy, name="tuesday").stderr
+    assert get_posted(ledger) == [-5, 5, 0]
+
+
+def test_file_without_rows_binds_no_name(open_ledger):
+    cluster, ledger = open_ledger()
+    for text in (HEADER, HEADER + "1,2,5,840\n"):
+        assert load_bytes(cluster.config_path, text.encode()).returncode == 0
     assert get_posted(ledger) == [-5, 5, 0]
 
 
@@ -207,6 +224,7 @@ def test_declined_rows_are_named_and_the_others_are_applied(open_ledger):
     (HEADER.strip() + ",\n1,2,1,250,840\n", 'row 2: cell 5 has "840"'),
     ("account,counterparty,currency,amount,reference\n1,2,840,1,250,\n", "row 2 has 6 cells, but the header has 5"),
     ("title\r\n1,2,5.00,840\r\n" + HEADER, "row 2 looks like data, but is above the header in row 3"),
+    ("4.11111E+15,9.00001E+15,1000,840\n" + HEADER, "row 1 looks like data"),
     ('"1";"2";"a\nb";"5";"840"\n' + HEADER, "row 1 looks like data"),
     ("hold_key," + HEADER + "a,1,2,5,840\n\n \nTERM1  ,1,2,5,840\n", 'row 5: hold_key="TERM1" has blanks around it'),
     ("hold_key," + HEADER + '"1,23457E+15",1,2,5,840\n', "was rounded by a spreadsheet"),

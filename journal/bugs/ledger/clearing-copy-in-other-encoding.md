@@ -12,6 +12,6 @@ The refusal by a similarity id of 0.4.0 has its own message now. It had said tha
 
 **Cost.** One more permanent record and three more requests for such a file. `--check` of 2 million such rows took 0.67 to 0.89 s against 0.62 to 0.81 s, in three alternating runs on a loaded host.
 
-**Remains.** Two legacy encodings are not told apart, and a character that a program replaced by `?` is an edit.
+**Remains.** Two legacy encodings are not told apart.
 
 **Tests.** `test_copy_in_another_encoding_is_refused_under_another_name` in `clients/python/tests/test_card_command_line.py`, and `test_file_that_was_loaded_without_a_name_is_refused_with_one`.

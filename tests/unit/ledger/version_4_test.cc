@@ -5,6 +5,7 @@
 
 #include "protocol/state_machine_id.h"
 #include "session/replicated_state.h"
+#include "support/known_issue.h"
 #include "test_card_ledger.h"
 
 namespace flatlog::ledger::card {
@@ -297,6 +298,22 @@ TEST(VersionSecretTest, LedgerGetsTheSequenceOfTheEntryThatSetsItsVersion) {
   };
   EXPECT_NE(compute_state_checksum(10, 0), compute_state_checksum(20, 0));
   EXPECT_EQ(compute_state_checksum(10, 0), compute_state_checksum(10, 20));
+}
+
+// `ledger load` binds a file's name with such a row.
+TEST(BatchRetentionTest, KnownIssueBatchOfVersion3LastsForTheTimeoutOfItsRowAfterTheSwitch) {
+  TestCardLedger ledger({}, 3);
+  ledger.execute_request({.operation = Operation::kAdjust,
+                          .flags = kBatch,
+                          .id = make_row_id({.high = 1}, 1),
+                          .origin_time_s = kStartTimeS,
+                          .hold_id = {1},
+                          .timeout_s = 0xFFFF'FFFF});
+  ledger.raise_version(4, 1);
+  ASSERT_EQ(ledger.get_batch({.high = 1}).code, kOk);
+  ledger.set_time(401 * kDay);
+  ledger.apply_no_op();
+  check_known_issue(ledger.get_batch({.high = 1}).code == kOk, "a name that version 3 bound expires after 400 days");
 }
 
 TEST(BatchRetentionTest, BatchLastsForTheTimeoutOfItsRow) {
