@@ -6,6 +6,7 @@ describes the code at the time of writing. The [manual](../docs) describes the c
 ## Latency and throughput
 
 - [Where the time goes](where-the-time-goes.md)
+- [The runs of 0.4.0 that 0.5.0 has not repeated](runs-of-0.4.0.md)
 - [The baseline, and the final commit against it](baseline.md)
 - [A data path that hides stalled threads and lost packets](data-path.md)
 - [How bytes reach peers and clients](transport.md)
