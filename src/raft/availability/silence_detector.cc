@@ -47,7 +47,7 @@ void SilenceDetector::send_probes() {
 
 bool SilenceDetector::handle_probe(const Peer& sender, const SilenceProbe& probe) {
   if (probe.header.term != context_.state.term || sender.id != get_successor_id()) return false;
-  has_leader_exited_ |= probe.has_leader_exited != 0;
+  has_leader_exited_ |= is_disconnected_ && probe.has_leader_exited != 0;
   // While the leader is heard, the successor gets these entries from it or needs none.
   if (has_leader_exited_ || silence_ns_ >= timeout_ns_ / 2) send_missing_entries(context_, sender, probe.last_id);
   // After a stall of the thread that receives frames, a probe may be read just before the leader's requests.
@@ -64,7 +64,7 @@ bool SilenceDetector::handle_probe(const Peer& sender, const SilenceProbe& probe
 
 void SilenceDetector::handle_response(const Peer& sender, const SilenceResponse& response) {
   if (response.header.term != context_.state.term || response.silence_number != silence_number_) return;
-  has_leader_exited_ |= response.has_leader_exited != 0;
+  has_leader_exited_ |= is_disconnected_ && response.has_leader_exited != 0;
   confirmations_[context_.peers.get_slot_index(sender)] = {response.is_confirmed != 0 ? silence_number_ : 0,
                                                            context_.monotonic_ns};
 }

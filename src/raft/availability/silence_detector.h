@@ -23,11 +23,14 @@ class SilenceDetector {
     next_probe_ns_ = 0;
     confirmation_silence_ns_ = 0;
     cycle_ns_ = context_.monotonic_ns;
-    has_leader_exited_ = false;
+    is_disconnected_ = has_leader_exited_ = false;
     ++silence_number_;
   }
   // The connection may only have been reset, so this only starts the probes.
-  void record_leader_disconnect() { silence_ns_ = std::max(silence_ns_, timeout_ns_ / 2); }
+  void record_leader_disconnect() {
+    is_disconnected_ = true;
+    silence_ns_ = std::max(silence_ns_, timeout_ns_ / 2);
+  }
   void record_leader_exit() { has_leader_exited_ = true; }
 
   // Call in every cycle of a follower with a successor. Returns whether this replica should campaign.
@@ -53,6 +56,9 @@ class SilenceDetector {
   Nanoseconds cycle_ns_ = 0;    // The monotonic time up to which silence_ns_ counts.
   Nanoseconds next_probe_ns_ = 0;
   Nanoseconds confirmation_silence_ns_ = 0;  // From which a voter confirms; 0 before the first probe.
+  // An exit closes all of the leader's connections, but a firewall may refuse only one voter. So another voter's report
+  // of an exit counts only after this replica's connection has closed too.
+  bool is_disconnected_ = false;
   bool has_leader_exited_ = false;
   std::uint64_t silence_number_ = 1;
   PerPeer<Confirmation> confirmations_{};
