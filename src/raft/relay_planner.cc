@@ -17,6 +17,10 @@ constexpr Nanoseconds kMaxRetryIntervalNs = 10 * kSecond;
 constexpr int kResponseHeartbeatCount = 2;
 constexpr int kWriteDelayGainDivisor = 16;
 constexpr int kJitterFactor = 8;
+// A relay's link may be slow once its delay exceeds this multiple of what a recipient has had, plus the margin.
+constexpr int kTrialDelayFactor = 4;
+constexpr Nanoseconds kTrialDelayMarginNs = kMillisecond;
+constexpr Nanoseconds kMinTrialIntervalNs = kSecond;
 
 // A change of route resends the entries in flight, which prolongs the queue of a saturated link. So a route changes
 // only for a delay beyond the jitter, which grows with the delay of the fastest route.
@@ -55,6 +59,9 @@ void RelayPlanner::record_response(const Peer& peer, const AppendResponse& respo
     const Nanoseconds sample_ns = context_.now_ns - route.sample_start_ns;
     route.write_delay_ns +=
         (sample_ns - route.write_delay_ns) / (route.write_delay_ns == 0 ? 1 : kWriteDelayGainDivisor);
+    // The average lags behind a rise, and a single sample may be unusually low.
+    const Nanoseconds delay_ns = std::max(route.write_delay_ns, sample_ns);
+    if (route.relay == nullptr || delay_ns < route.min_write_delay_ns) route.min_write_delay_ns = delay_ns;
     route.sample_index.reset();
   }
   detect_relay_failure(peer, response);
@@ -163,13 +170,22 @@ void RelayPlanner::update_routes() {
     const Peer* relay = select_relay(*peer, is_in_quorum, recipient_counts);
     if (relay != nullptr) ++recipient_counts[context_.peers.get_slot_index(*relay)];
     Route& route = get_route(*peer);
+    if (relay == nullptr && is_due_for_trial(route)) route.next_trial_ns = context_.now_ns + kMinTrialIntervalNs;
     if (std::exchange(route.relay, relay) != relay) route.stall_start_ns = route.congestion_start_ns = 0;
   }
+}
+
+// A recipient's delay includes its relay's link, so only a direct route shows whether that link is the slow part. If
+// it is not, both followers then have a high min_write_delay_ns, and no further trial follows.
+bool RelayPlanner::is_due_for_trial(const Route& route) const {
+  return route.relay != nullptr && context_.now_ns >= route.next_trial_ns &&
+         get_route(*route.relay).write_delay_ns > (kTrialDelayFactor * route.min_write_delay_ns) + kTrialDelayMarginNs;
 }
 
 // A relayed follower replaces a direct one only if it is twice as fast, so that noise changes no route.
 Nanoseconds RelayPlanner::get_rank_delay_ns(const Peer& peer) const {
   const Route& route = get_route(peer);
+  if (is_due_for_trial(route)) return (kTrialDelayFactor * route.min_write_delay_ns) + kTrialDelayMarginNs;
   const Nanoseconds delay_ns =
       std::max(route.write_delay_ns, route.sample_index ? context_.now_ns - route.sample_start_ns : 0);
   return route.relay == nullptr ? delay_ns : 2 * delay_ns + estimate_jitter_ns(context_, routes_);

@@ -40,6 +40,10 @@ class RelayPlanner {
     std::optional<Index> sample_index;
     Nanoseconds sample_start_ns = 0;
     Nanoseconds write_delay_ns = 0;
+    // The lowest such time since the route was last direct. Unlike write_delay_ns, it
+    // does not rise with the relay's delay.
+    Nanoseconds min_write_delay_ns = 0;
+    Nanoseconds next_trial_ns = 0;
 
     Nanoseconds congestion_start_ns = 0;  // 0 unless its latest responses show a queue that is not draining.
     std::size_t max_backlog_bytes = 0;    // Since then.
@@ -59,6 +63,7 @@ class RelayPlanner {
   [[nodiscard]] std::size_t get_bytes_after(Index index) const;
   void track_queue(const Peer& peer);
   [[nodiscard]] bool is_link_saturated() const;
+  [[nodiscard]] bool is_due_for_trial(const Route& route) const;
   [[nodiscard]] Nanoseconds get_rank_delay_ns(const Peer& peer) const;
   void detect_relay_failure(const Peer& peer, const AppendResponse& response);
   void update_mode();
