@@ -1,4 +1,4 @@
-// The first frame in each direction of a peer connection. It never reaches Raft.
+// The first frame in each direction of a peer connection, and the probe of a silent one. It never reaches Raft.
 #pragma once
 
 #include <cstdint>

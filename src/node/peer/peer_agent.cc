@@ -25,6 +25,7 @@ constexpr Nanoseconds kLoadedIdleReadIntervalNs = 500 * kMicrosecond;
 // waits for it.
 constexpr std::uint64_t kMinDatagramRunLength = 16;
 constexpr Nanoseconds kConnectionReadIntervalNs = 100 * kMicrosecond;
+constexpr int kProbeIntervalDivisor = 4;  // Of the recovery timeout.
 constexpr Nanoseconds kWarningIntervalNs = 10 * kSecond;
 // A receiver waits for a whole frame, and for a whole batch with a checksum. On a slow link, that counts as silence.
 constexpr std::size_t kMaxMergedBytes = 8 * kKibibyte;
@@ -200,11 +201,7 @@ std::size_t PeerAgent::maintain_link(Link& link) {
       link.accepted.remote_process_id != link.dialed.remote_process_id) {
     close_stream(link, link.accepted);
   }
-  // After a long partition, a new connection works sooner than TCP's next retransmission.
-  if (link.dialed.first_unanswered_ns != 0 &&
-      now_ns_ - link.dialed.first_unanswered_ns > replica_.config.recovery_timeout_ns) {
-    close_stream(link, link.dialed);
-  }
+  if (link.dialed.first_unanswered_ns != 0) check_response_timeout(link);
   if (link.dialed_id != 0) return work_count + finish_dial(link);
   if (link.dialed.connection == nullptr && link.target.is_dialed != 0 && now_ns_ >= link.next_dial_ns) {
     const Nanoseconds heartbeat_ns = replica_.config.heartbeat_interval_ns;
@@ -216,6 +213,17 @@ std::size_t PeerAgent::maintain_link(Link& link) {
     ++work_count;
   }
   return work_count;
+}
+
+// After a long partition, a new connection works sooner than TCP's next retransmission. Relayed entries get no response
+// on their connection, but a process notice does.
+void PeerAgent::check_response_timeout(Link& link) {
+  Stream& stream = link.dialed;
+  const Nanoseconds timeout_ns = replica_.config.recovery_timeout_ns;
+  if (now_ns_ - stream.first_unanswered_ns > timeout_ns) return close_stream(link, stream);
+  if (now_ns_ - std::max(stream.first_unanswered_ns, stream.last_probe_ns) < timeout_ns / kProbeIntervalDivisor) return;
+  stream.last_probe_ns = now_ns_;
+  stream.is_notice_due = true;
 }
 
 std::size_t PeerAgent::finish_dial(Link& link) {

@@ -53,8 +53,9 @@ class PeerAgent final : public Agent {
     bool has_undelivered_input = false;
     bool may_have_datagrams = false;      // That were sent before the bytes in `input`.
     Nanoseconds first_unanswered_ns = 0;  // The first send since the last input, or 0.
-    Nanoseconds next_read_ns = 0;         // Without a Poller.
-    Index read_commit_index = 0;          // At the last read of an idle stream.
+    Nanoseconds last_probe_ns = 0;
+    Nanoseconds next_read_ns = 0;  // Without a Poller.
+    Index read_commit_index = 0;   // At the last read of an idle stream.
     Nanoseconds active_until_ns = 0;
     Nanoseconds next_connection_read_ns = 0;
     std::uint64_t datagram_run_length = 0;  // Frames in datagrams since the last one on the connection.
@@ -90,6 +91,7 @@ class PeerAgent final : public Agent {
   };
 
   std::size_t maintain_link(Link& link);
+  void check_response_timeout(Link& link);
   std::size_t finish_dial(Link& link);
   std::size_t check_pending_connection(Link& link);
   void send_process_notice(Link& link, Stream& stream);
