@@ -29,10 +29,17 @@ Simulated time until all are verified, over six reboot schedules, with election,
 
 **Cost.** If a disk stops after several replacements, a set without it can start later by the current backoff.
 
-**Still open.** A follower whose write outlasts `disk_stall_timeout_ms` plus `recovery_timeout_ms` counts as unreachable. If every
-recovery set needs it, as in the last two rows, elections repeat. The postponement of rounds was suspected, but those rows have the same
-times without it. With real processes, the fourth row had no rejoin within 45 s in one of three runs.
+**The last two rows.** A follower whose write outlasts `disk_stall_timeout_ms` plus `recovery_timeout_ms` counts as unreachable. If every
+recovery set needed it, the leader stepped down for lack of a quorum, and the election needed the same disk. The leader now stays for
+four recovery timeouts while that voter responds, and the last row takes 11 s. Recovery sets are unchanged. If the disk never
+resumes, `status` gives its advice 6 s later.
+
+**Still open.** If the leader reboots too, the election needs that voter. All were then verified only after 30 to 51 s and five or six
+candidacies. A voter must have answered for a recovery timeout, the write of a vote restarts that wait, and the candidacy times out first.
+Letting it win once the wait ends changed no result, because its owner has deferred to another pre-vote by then. Counting a stalled
+voter's responses as answers would keep a hung disk in every set.
 
 **Tests.** `SlowDiskRejoinScenario.RoundCompletesAlthoughEachWriteChangesTheRecoverySet` and
-`PostponedReplacementDoesNotReplaceACompleteRound`. `KnownIssueElectionsRepeatIfRequiredVotersWriteSlowerThanTheRecoveryTimeout` is the
+`PostponedReplacementDoesNotReplaceACompleteRound`. `LeaderWaitsForARequiredVoterThatWritesSlowerThanTheRecoveryTimeout`.
+`KnownIssueElectionsRepeatIfTheLeaderRebootsBesideASlowRequiredVoter` is the
 expected failure.

@@ -74,6 +74,14 @@ bool RecoveryQuorum::has_availability_changed() const {
   }) > 0;
 }
 
+// An election would wait for that disk too, and only a leader's round outlasts its write. After the limit, the replicas
+// report why they have no leader.
+bool RecoveryQuorum::may_finish_write(const Peer& peer) const {
+  constexpr int kRecoveryTimeoutCount = 4;
+  return !peer.is_damaged() && context_.is_disk_stalled(peer) &&
+         context_.now_ns - peer.first_unanswered_ns < kRecoveryTimeoutCount * context_.options.recovery_timeout_ns;
+}
+
 bool RecoveryQuorum::is_overdue(const Peer& peer) const {
   const RoundMember& member = get_member(peer);
   return !context_.is_local(peer) && member.pending_since_ns != 0 &&

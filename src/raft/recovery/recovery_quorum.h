@@ -59,7 +59,8 @@ class RecoveryQuorum {
   // Returns whether the voters that satisfy `is_responding` can complete a round once they have waited.
   template <typename Predicate>
   [[nodiscard]] bool can_complete_round(Predicate is_responding) const {
-    const VoterSet set = select_voters([&](const Peer& peer) { return is_eligible(peer) && is_responding(peer); });
+    const VoterSet set = select_voters(
+        [&](const Peer& peer) { return (is_eligible(peer) || may_finish_write(peer)) && is_responding(peer); });
     return is_sufficient(set) && !knows_later_log(set);
   }
   // Returns whether some voters have stalled disks, and no recovery set without them could complete a round now.
@@ -99,6 +100,7 @@ class RecoveryQuorum {
   [[nodiscard]] bool is_available(const Peer& peer) const {
     return is_eligible(peer) && (context_.is_local(peer) || (get_flags(peer) & kIsolatedFlag) == 0);
   }
+  [[nodiscard]] bool may_finish_write(const Peer& peer) const;
   [[nodiscard]] bool is_overdue(const Peer& peer) const;
   [[nodiscard]] bool belongs_in_set(const Peer& peer) const;
   [[nodiscard]] bool has_returned(const Peer& peer) const;

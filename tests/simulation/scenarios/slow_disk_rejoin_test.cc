@@ -45,9 +45,22 @@ TEST_F(SlowDiskRejoinScenario, PostponedReplacementDoesNotReplaceACompleteRound)
   EXPECT_TRUE(reboot_and_await_rejoin({3}, 15 * kSecond));
 }
 
-TEST_F(SlowDiskRejoinScenario, KnownIssueElectionsRepeatIfRequiredVotersWriteSlowerThanTheRecoveryTimeout) {
-  start_with_slow_disks(4, 2500, 3500);
-  check_known_issue(reboot_and_await_rejoin({3, 4}, 60 * kSecond), "replicas 3 and 4 stay unverified for 60 s");
+TEST_F(SlowDiskRejoinScenario, LeaderWaitsForARequiredVoterThatWritesSlowerThanTheRecoveryTimeout) {
+  for (const auto& [leader_latency_ms, follower_latency_ms] : {std::pair{2500, 3500}, {0, 2500}, {0, 6000}}) {
+    start_with_slow_disks(4, leader_latency_ms, follower_latency_ms);
+    EXPECT_TRUE(reboot_and_await_rejoin({3, 4}, 30 * kSecond)) << "follower_latency_ms=" << follower_latency_ms;
+    EXPECT_EQ(get_history().get_leader_count(), 1);
+  }
+}
+
+TEST_F(SlowDiskRejoinScenario, KnownIssueElectionsRepeatIfTheLeaderRebootsBesideASlowRequiredVoter) {
+  bool has_one_election = true;
+  for (const int follower_latency_ms : {2500, 3000, 3500, 4000}) {
+    start_with_slow_disks(4, 0, follower_latency_ms);
+    const Term term = get_status(1).term;
+    has_one_election &= reboot_and_await_rejoin({1, 3, 4}, 25 * kSecond) && get_status(3).term == term + 1;
+  }
+  check_known_issue(has_one_election, "candidacies time out before the slow voter has answered for long enough");
 }
 
 }  // namespace
