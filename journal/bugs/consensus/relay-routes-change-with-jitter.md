@@ -15,3 +15,4 @@ The goodput and p99 did not change beyond the noise between runs, and the longer
 **Cost.** While followers relay, the loss of all relays stops commits for that much longer: about 4 ms with writes of 0.5 ms, and at most 75. A long period ends up to 2 s after the load has fallen, instead of 0.2 s.
 
 **Tests.** `RelayScenario.JitterOfASlowNetworkChangesNoRoute` and `RelayScheduleTest.StallAndItsBacklogDoNotEndALongPeriod`. `LoadThatFallsBelowHalfEndsTheRelaying` now expects the longer window.
+A model reviewer who did not write the change found that justified: after 100 ms, a stall and a lower load look the same. `LoadThatFallsBelowHalfEndsAShortPeriodSooner` keeps the 100 ms for the periods that still have it.

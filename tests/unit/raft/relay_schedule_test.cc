@@ -62,6 +62,15 @@ TEST_F(RelayScheduleTest, LoadThatFallsBelowHalfEndsTheRelaying) {
   EXPECT_EQ(measure_remaining_duration_ns(), kSecond);
 }
 
+TEST_F(RelayScheduleTest, LoadThatFallsBelowHalfEndsAShortPeriodSooner) {
+  measure_duration_ns();
+  record_step(true);
+  ASSERT_EQ(schedule_.get_duration_ns(), kSecond);
+  for (int count = 0; count < 40; ++count) record_step(false);
+  bytes_per_step_ = 490;
+  EXPECT_EQ(measure_remaining_duration_ns(), 100 * kMillisecond);
+}
+
 TEST_F(RelayScheduleTest, StallAndItsBacklogDoNotEndALongPeriod) {
   constexpr std::size_t kStalledStepCount = 40;
   for (int count = 0; count < 3; ++count) measure_duration_ns();
