@@ -21,7 +21,7 @@ enum class PeerMessageType : std::uint16_t {
   kVoteResponse = 4,
   kAppendRequest = 5,
   kAppendResponse = 6,
-  kTimeoutNow = 7,  // Only a PeerHeader.
+  kTimeoutNow = 7,  // See timeout_now.h.
   kSettingsReport = 8,
   kClockNotice = 9,
   kCommitNotice = 13,
@@ -70,7 +70,7 @@ inline constexpr std::uint16_t kFoundingLogFlag = 32;  // It has no entry after 
 inline constexpr std::uint16_t kRecentStartFlag = 64;  // It has run for less than the recovery timeout.
 inline constexpr std::uint16_t kNoResponseFlag = 128;  // In a request: the recipient's responses do not arrive.
 inline constexpr std::uint16_t kUnresponsiveVoterFlag = 256;  // A voter does not answer it.
-inline constexpr std::uint16_t kBacklogFlag = 512;  // In a TimeoutNow: it has an apply backlog with pending replies.
+inline constexpr std::uint16_t kBacklogFlag = 512;            // In a TimeoutNow: it has an apply or delivery backlog.
 // In an AppendRequest: the recipient is a learner without an incarnation record, so no directory of it has counted.
 inline constexpr std::uint16_t kNewMemberFlag = 1024;
 inline constexpr std::uint16_t kNoisyHostFlag = 2048;  // Its host pauses it too often for it to be the successor.

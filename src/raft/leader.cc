@@ -29,8 +29,8 @@ Leader::Leader(RaftContext& context, RecoveryQuorum& recovery, const Candidate& 
       replicator_(context, recovery),
       health_(context, replicator_),
       rounds_(context, recovery, replicator_),
-      transfer_(context, replicator_, health_),
       reports_(context),
+      transfer_(context, replicator_, health_, reports_),
       clock_steering_(context, reports_, candidate),
       monitor_(context, recovery, replicator_, health_, get_election_duration_ns(candidate)),
       policy_(context, replicator_, health_, monitor_, reports_, transfer_, get_election_duration_ns(candidate)),
@@ -209,20 +209,37 @@ Leader::Action Leader::run_timers() {
   }
   replicator_.record_local_progress(read_round_);
   health_.record_stalls();
+  health_.update_slow_voters();
   monitor_.run_timer();
   const auto [kind, successor] = policy_.select_action(has_committed_in_term(), can_serve());
   if (kind == LeadershipAction::Kind::kStepDown) {
     if (successor == nullptr) return Action::kStepDown;
+    offer_end_ns_ = 0;  // The policy has recorded this step-down.
     planner_.withdraw_successor();
     transfer_.send_timeout_now(*successor);
     return Action::kStepDown;
   }
+  if (kind == LeadershipAction::Kind::kOffer) offer_leadership(*successor);
   if (kind == LeadershipAction::Kind::kTransfer) transfer_.start_transfer(*successor);
   // A leader that can only send would withdraw the successor that its step-down needs.
   if (!is_isolated_) planner_.run_timer(can_serve());
   rounds_.run_timer();
   update_uncommitted_limit();
   return Action::kContinue;
+}
+
+void Leader::offer_leadership(const Peer& successor) {
+  if (context_.now_ns >= offer_end_ns_) {
+    log_message(LogLevel::kWarning,
+                "replica {} offers leadership to replica {}, because no majority receives its entries",
+                context_.options.id, successor.id);
+  }
+  offer_end_ns_ = context_.now_ns + context_.timing.delivery_timeout_ns;
+  transfer_.send_timeout_now(successor, context_.timing.max_response_age_ns, kBacklogFlag);
+}
+
+void Leader::end_term() {
+  if (context_.now_ns < offer_end_ns_) monitor_.record_step_down();
 }
 
 void Leader::update_uncommitted_limit() {

@@ -26,6 +26,8 @@ class Leader {
   [[nodiscard]] Action run_cycle();
   // Something other than a response may have completed a quorum.
   void request_commit_check() { needs_commit_check_ = true; }
+  // Call before the role ends. An offer of leadership that was taken counts as a step-down.
+  void end_term();
   void record_overload() { monitor_.record_overload(); }
   void request_timers() { next_timer_ns_ = context_.now_ns; }
   void forget_incarnation(const Peer& peer);
@@ -86,6 +88,7 @@ class Leader {
   void advance_commit();
   void confirm_reads();
   Action run_timers();
+  void offer_leadership(const Peer& successor);
   void update_uncommitted_limit();
   Reason append_membership(const Membership& membership);
 
@@ -93,8 +96,8 @@ class Leader {
   Replicator replicator_;
   HealthModel health_;
   RejoinRounds rounds_;
-  LeadershipTransfer transfer_;
   MemberReports reports_;
+  LeadershipTransfer transfer_;
   ClockSteering clock_steering_;
   ProgressMonitor monitor_;
   LeadershipPolicy policy_;
@@ -105,6 +108,7 @@ class Leader {
   Nanoseconds quorum_response_ns_ = context_.now_ns;  // A majority has responded since then.
   Nanoseconds isolation_check_ns_ = context_.now_ns;
   Nanoseconds learner_term_deadline_ns_ = 0;  // 0 until record_learner_term is called.
+  Nanoseconds offer_end_ns_ = 0;              // Until then, the last offer of leadership may end this term.
   bool is_isolated_ = false;
   bool needs_commit_check_ = true;
   std::size_t max_uncommitted_bytes_ = 0;

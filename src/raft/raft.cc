@@ -375,11 +375,7 @@ InputStatus Raft::dispatch_frame(const Peer& peer, const PeerHeader& header, Byt
       handle_missing_entries(frame.subspan(sizeof(AppendRequest)));
       break;
     case PeerMessageType::kTimeoutNow:
-      // A new leader whose majority includes a leader with a backlog would hold all replies until that is applied.
-      if (follower != nullptr && follower->get_leader_id() == peer.id && can_campaign() &&
-          (!header.has_flag(kBacklogFlag) || commit_notices_.probe_majority_without(peer))) {
-        become_candidate(CandidacyCause::kTransfer);
-      }
+      if (follower != nullptr && follower->get_leader_id() == peer.id) handle_timeout_now(peer, frame);
       break;
     default:
       handle_vote_response(peer, load_extended_struct<VoteResponse>(frame));
@@ -429,6 +425,7 @@ Follower& Raft::follow_leader(ReplicaId leader_id) {
 void Raft::become_follower(ReplicaId leader_id) {
   if (is_leader()) {
     log_message(LogLevel::kInfo, "replica {} stops leading term {}", context_.options.id, context_.state.term);
+    get_leader().end_term();
     recovery_.forget_rounds();
     timer_.reset_deadline();
   }

@@ -209,6 +209,8 @@ class Raft {
   // election.cc
   void run_election();
   void handle_long_pause();
+  // Precondition: this replica follows `leader`.
+  void handle_timeout_now(const Peer& leader, Bytes frame);
   void campaign_for_confirmation(Follower& follower);
   [[nodiscard]] bool can_campaign() const;
   [[nodiscard]] bool has_live_leader() const;

@@ -38,6 +38,8 @@ void Replicator::reset_progress(const Peer& peer) {
 // The leader writes in parallel with its followers, so it counts only its durable index (dissertation, section 10.2.1).
 void Replicator::record_local_progress(std::uint64_t read_round) {
   Progress& local = get_mutable_progress(context_.peers.get_local());
+  local.write_delay.record_indexes(context_.log.get_last_index(), context_.disk.durable_index,
+                                   context_.disk.durable_index > local.match_index, context_.now_ns);
   local.match_index = context_.disk.durable_index;
   if (!context_.disk.has_deleted_file) local.intact_match_index = local.match_index;
   local.last_response_ns = context_.now_ns;
@@ -53,6 +55,8 @@ void Replicator::handle_response(const Peer& peer, const AppendResponse& respons
   Progress& progress = get_mutable_progress(peer);
   const Nanoseconds now_ns = context_.now_ns;
   record_lag(progress, response);
+  progress.write_delay.record_indexes(response.received_index, response.match_index,
+                                      response.match_index > progress.match_index, now_ns);
   progress.last_response_ns = now_ns;
   progress.received_index = std::max(progress.received_index, response.received_index);
   progress.match_index = std::max(progress.match_index, response.match_index);

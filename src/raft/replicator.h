@@ -19,6 +19,25 @@ struct ApplyDelay {
   }
 };
 
+// Samples the time from the receipt of an entry until a member has stored it, which excludes the member's link.
+struct WriteDelay {
+  Index target_index = 0;  // 0 between samples.
+  Nanoseconds start_ns = 0;
+  Nanoseconds last_sample_ns = 0;  // 0 before the first one.
+  Nanoseconds delay_ns = 0;        // The lower of the last two samples, so that one pause does not count.
+
+  void record_indexes(Index received_index, Index match_index, bool has_new_match, Nanoseconds now_ns) {
+    if (match_index < target_index) return;
+    if (target_index != 0 || has_new_match) {
+      const Nanoseconds sample_ns = target_index == 0 ? 1 : now_ns - start_ns + 1;
+      delay_ns = last_sample_ns == 0 ? sample_ns : std::min(last_sample_ns, sample_ns);
+      last_sample_ns = sample_ns;
+    }
+    target_index = received_index > match_index ? received_index : 0;
+    start_ns = now_ns;
+  }
+};
+
 // What a leader knows about one incarnation of a member in this term.
 struct Progress {
   // ---- Sending ----
@@ -45,6 +64,7 @@ struct Progress {
   Index target_index = 0;
   Nanoseconds target_ns = 0;          // When target_index was the commit index.
   Nanoseconds reached_target_ns = 0;  // The target_ns of the last target that it reached.
+  WriteDelay write_delay;
 
   // ---- From the responses that were sent in the verified state. Only these count in a normal quorum. ----
   Index verified_match_index = 0;

@@ -21,6 +21,8 @@ struct Timing {
         max_current_apply_delay_ns(options.disk_stall_timeout_ns / 2),
         max_relative_apply_delay_ns(std::max(options.disk_stall_timeout_ns, options.election_timeout_ns)),
         stall_retention_ns(2 * options.disk_stall_timeout_ns),
+        slow_write_margin_ns(options.election_timeout_ns / 4),
+        delivery_timeout_ns(std::max(kMinDeliveryTimeoutNs, 2 * options.election_timeout_ns)),
         progress_timeout_ns(
             std::max(kMinProgressTimeoutNs, options.disk_stall_timeout_ns + options.election_timeout_ns)),
         campaign_delay_ns(kMinProgressTimeoutNs + 2 * options.election_timeout_ns),
@@ -28,7 +30,9 @@ struct Timing {
         rejoin_round_interval_ns(options.election_timeout_ns / 4),
         commit_notice_interval_ns(options.recovery_timeout_ns / 8) {}
 
-  // Two successive TCP retransmission timeouts cause no election.
+  // One TCP retransmission timeout causes no election.
+  static constexpr Nanoseconds kMinDeliveryTimeoutNs = 250 * kMillisecond;
+  // Two successive TCP retransmission timeouts cause no step-down.
   static constexpr Nanoseconds kMinProgressTimeoutNs = 700 * kMillisecond;
 
   // The longest interval between a leader's requests, and between a follower's responses to them.
@@ -55,9 +59,12 @@ struct Timing {
   Nanoseconds max_relative_apply_delay_ns;
   // A slow disk is not stalled at the start of each write.
   Nanoseconds stall_retention_ns;
+  // A disk is slow if its writes take this much more than twice a majority's. A transfer waits for three of them.
+  Nanoseconds slow_write_margin_ns;
 
   // ---- LeadershipPolicy ----
 
+  Nanoseconds delivery_timeout_ns;
   Nanoseconds progress_timeout_ns;  // Before any backoff.
   // After a step-down for lack of progress. That replica has the longest log, so it would win again.
   Nanoseconds campaign_delay_ns;

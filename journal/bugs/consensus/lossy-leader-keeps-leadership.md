@@ -15,10 +15,13 @@ would delay it, and would keep the followers from timing out.
 for faults that every leader has. So it now also ends when the replica succeeds a leader whose oldest uncommitted entry, or else
 last entry, is younger than `disk_stall_timeout_ms`.
 
-**Limit.** If TCP delivers nothing while UDP works, commits stop for about 0.7 s, and no rule can shorten that below 0.6 s. In one
-history the connections stall for two successive retransmission timeouts, 200 and 400 ms, which must cause no election
-(`PacketLossScenario.BareMajorityKeepsItsLeaderThroughRetransmissionTimeouts`). In the other they stall for good. Every
-replica has the same input in both for 600 ms.
+**Without TCP.** If TCP delivered nothing while UDP worked, commits stopped for 0.7 s. That was taken for a limit, because a stall of two
+retransmission timeouts must cause no election, and the leader cannot tell it from a lasting one. But the followers can tell whose fault
+it is. After 250 ms without any delivery to a majority, the leader now offers leadership and continues. The successor campaigns only if a
+majority without the leader answers its commit notices, which idle links carry over TCP. Followers of 0.3.0 and 0.4.0 do that too. On real
+processes, the gaps fell from 715 ms to between 266 and 303. An offer that is taken counts toward the backoff, during which none is made.
+The cost is an election if only the leader's connections stall for 250 to 700 ms. Resending entries in datagrams was rejected on paper: at
+15% loss they would not carry a high rate, and their progress would keep that leader for 11 s.
 
-**Tests.** `ProgressScenario.LeaderThatDeliversOnlyHeartbeatsIsReplaced`, `SecondStepDownIsFastIfTheSuccessorCommittedInTime` and
-`StepDownsBackOffIfNoLeaderDeliversEntries`.
+**Tests.** `ProgressScenario.LeaderThatDeliversOnlyHeartbeatsIsReplaced`, `LeaderThatDeliversOnlyHeartbeatsIsReplacedSoon`, `SecondStepDownIsFastIfTheSuccessorCommittedInTime` and
+`StepDownsBackOffIfNoLeaderDeliversEntries`. `SlowMinorityScenario.LeaderWhoseConnectionsStallIsReplacedSoon`.

@@ -23,6 +23,9 @@ bool LeaderPreference::is_qualified(const Peer& peer) const {
     return false;
   }
   const PeerHealth health = health_.get_health(peer);
+  // Without entries, no sample replaces a slow one, and a transfer delays no commit.
+  const Nanoseconds idle_ns = context_.get_log_time_ns() - context_.log.get_last_timestamp_ns();
+  if (health.is_slow && idle_ns < context_.timing.stall_retention_ns) return false;
   const auto is_reachable = [&](const Peer& voter, const PeerHealth& voter_health) {
     return voter_health.can_store_entries() && (context_.is_local(voter) || &voter == &peer ||
                                                 context_.peers.has_voter_bit(report.responding_voter_mask, voter));

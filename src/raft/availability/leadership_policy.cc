@@ -31,6 +31,7 @@ LeadershipPolicy::LeadershipPolicy(RaftContext& context, const Replicator& repli
 
 LeadershipAction LeadershipPolicy::select_action(bool has_committed_in_term, bool can_serve) {
   using enum LeadershipAction::Kind;
+  full_log_timer_count_ = context_.disk.is_log_full ? full_log_timer_count_ + 1 : 0;
   // A transfer would wait for a commit. If the successor's log cannot win, the others hold an ordinary election.
   if (const Peer* successor = monitor_.has_progress_timed_out() ? find_successor_with_healthy_majority() : nullptr) {
     log_message(LogLevel::kWarning, "replica {} asks replica {} to campaign, because {}", context_.options.id,
@@ -60,6 +61,10 @@ LeadershipAction LeadershipPolicy::select_action(bool has_committed_in_term, boo
     return {is_finishing_replies ? kContinue : kStepDown};
   }
 
+  // The successor's probes show whether only this replica's connections have stalled.
+  if (const Peer* successor = monitor_.have_deliveries_stopped() ? find_successor_with_healthy_majority() : nullptr)
+    return {kOffer, successor};
+
   const Peer* target = select_faster_voter();
   if (target == nullptr && can_serve) target = select_preferred_voter();
   return {target == nullptr ? kContinue : kTransfer, target};
@@ -84,7 +89,8 @@ const Peer* LeadershipPolicy::find_transfer_target(ReplicaId target_id, ApplyHea
   };
   return find_best_voter(is_suitable, [&](const Peer& peer) {
     const Progress& progress = replicator_.get_progress(peer);
-    return std::tuple(health_.get_health(peer).apply == ApplyHealth::kCurrent, peer.placement.leader_priority,
+    const PeerHealth health = health_.get_health(peer);
+    return std::tuple(health.apply == ApplyHealth::kCurrent, !health.is_slow, peer.placement.leader_priority,
                       progress.match_index, progress.last_response_ns);
   });
 }
@@ -107,7 +113,7 @@ const Peer* LeadershipPolicy::find_handover_successor(ReplicaId current_id) cons
   };
   return find_best_voter(is_suitable, [&](const Peer& peer) {
     const PeerHealth health = health_.get_health(peer);
-    return std::tuple(health.log == LogHealth::kCaughtUp && !health.has_stalled_recently,
+    return std::tuple(health.log == LogHealth::kCaughtUp && !health.has_stalled_recently && !health.is_slow,
                       prefers_remote && is_remote(peer), peer.placement.leader_priority, peer.id == current_id,
                       replicator_.get_progress(peer).match_index);
   });
@@ -163,7 +169,7 @@ bool LeadershipPolicy::has_disk_fault() const {
                                health_.count_voters(std::bind_front(&ProgressMonitor::is_replicating, &monitor_)) > 0;
   if ((has_slower_disk || is_ring_filling) && disk.durable_index < log.get_commit_index()) return true;
   // Without an intact majority, a successor could not commit the pending commands, and so would not even serve reads.
-  return disk.has_deleted_file ? monitor_.has_quorum_log_space() : disk.is_log_full;
+  return disk.has_deleted_file ? monitor_.has_quorum_log_space() : full_log_timer_count_ > 1;
 }
 
 // Returns a voter that lacks this leader's disk fault or apply backlog, if it has either.

@@ -11,6 +11,7 @@ struct LeadershipAction {
   enum class Kind : std::uint8_t {
     kContinue,
     kTransfer,  // Stop admitting, and hand over to `successor` once it has the whole log.
+    kOffer,     // Continue, but ask `successor` to campaign if it reaches a majority without this leader.
     kStepDown,  // At once. `successor`, if there is one, is asked to campaign.
   };
 
@@ -54,6 +55,8 @@ class LeadershipPolicy {
   const LeadershipTransfer& transfer_;
   LeaderPreference preference_{context_, health_, reports_};
   Nanoseconds first_quorum_check_ns_;
+  // Successive timers with a full log. At the first, the followers may not have reported that theirs are full too.
+  std::uint64_t full_log_timer_count_ = 0;
   Index applied_index_sum_ = 0;
   Nanoseconds last_apply_ns_ = 0;  // When applied_index_sum_ last changed.
 };

@@ -1,6 +1,7 @@
 #include "raft/availability/leadership_transfer.h"
 
 #include "base/logging.h"
+#include "protocol/timeout_now.h"
 
 namespace flatlog {
 
@@ -61,14 +62,18 @@ void LeadershipTransfer::run_cycle() {
   const Nanoseconds max_write_ns = context_.options.disk_stall_timeout_ns + context_.options.election_timeout_ns;
   const Nanoseconds write_ns = std::min(context_.now_ns - start_ns_, max_write_ns);
   if (next_request_ns_ == 0) deadline_ns_ = std::max(deadline_ns_, context_.now_ns + 2 * write_ns);
-  send_timeout_now(target, context_.is_awaiting_results ? kBacklogFlag : 0);
+  send_timeout_now(target, deadline_ns_ - context_.now_ns, context_.is_awaiting_results ? kBacklogFlag : 0);
   next_request_ns_ = context_.now_ns + context_.options.heartbeat_interval_ns;
 }
 
-void LeadershipTransfer::send_timeout_now(const Peer& target, std::uint16_t flags) {
-  PeerHeader header = context_.make_header(PeerMessageType::kTimeoutNow, sizeof(PeerHeader));
-  header.frame.reserved |= flags;
-  context_.host.send_frame(target, view_bytes(header));
+void LeadershipTransfer::send_timeout_now(const Peer& target, std::optional<Nanoseconds> lifetime_ns,
+                                          std::uint16_t flags) {
+  TimeoutNow request{context_.make_header(PeerMessageType::kTimeoutNow, sizeof(TimeoutNow))};
+  request.header.frame.reserved |= flags;
+  // The offset includes the report's delay, which only makes the deadline earlier.
+  if (const MemberReports::Report& report = reports_.get_report(target); lifetime_ns && report.arrival_ns != 0)
+    request.deadline_ns = context_.monotonic_ns + *lifetime_ns - report.monotonic_offset_ns;
+  context_.host.send_frame(target, view_bytes(request));
 }
 
 }  // namespace flatlog

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <optional>
+
 #include "raft/availability/peer_health.h"
+#include "raft/member_reports.h"
 
 namespace flatlog {
 
@@ -9,8 +12,9 @@ namespace flatlog {
 // delayed TimeoutNow cannot affect safety.
 class LeadershipTransfer {
  public:
-  LeadershipTransfer(RaftContext& context, const Replicator& replicator, const HealthModel& health)
-      : context_(context), replicator_(replicator), health_(health) {}
+  LeadershipTransfer(RaftContext& context, const Replicator& replicator, const HealthModel& health,
+                     const MemberReports& reports)
+      : context_(context), replicator_(replicator), health_(health), reports_(reports) {}
 
   [[nodiscard]] bool is_active() const { return target_id_ != 0; }
   // Returns whether a transfer was abandoned since the leader's previous timer.
@@ -19,7 +23,9 @@ class LeadershipTransfer {
   void start_transfer(const Peer& target);
   // Precondition: is_active().
   void run_cycle();
-  void send_timeout_now(const Peer& target, std::uint16_t flags = 0);
+  // `target` ignores the request after `lifetime_ns`.
+  void send_timeout_now(const Peer& target, std::optional<Nanoseconds> lifetime_ns = std::nullopt,
+                        std::uint16_t flags = 0);
 
  private:
   [[nodiscard]] bool can_reply_without_leader(const Peer& target) const;
@@ -28,6 +34,7 @@ class LeadershipTransfer {
   RaftContext& context_;
   const Replicator& replicator_;
   const HealthModel& health_;
+  const MemberReports& reports_;
   ReplicaId target_id_ = 0;
   Nanoseconds start_ns_ = 0;
   Nanoseconds deadline_ns_ = 0;

@@ -12,6 +12,7 @@ PeerHealth HealthModel::get_health(const Peer& peer) const {
   PeerHealth health = context_.is_local(peer) ? compute_local_health() : compute_remote_health(peer);
   const History& history = history_[context_.peers.get_slot_index(peer)];
   health.has_exited = history.has_exited;
+  health.is_slow = history.is_slow;
   health.is_disk_stalled = context_.is_disk_stalled(peer);
   health.has_stalled_recently =
       history.last_stall_ns != 0 && context_.now_ns - history.last_stall_ns < context_.timing.stall_retention_ns;
@@ -70,6 +71,23 @@ void HealthModel::record_stalls() {
     if (context_.is_disk_stalled(*peer) && get_health(*peer).can_acknowledge())
       history_[context_.peers.get_slot_index(*peer)].last_stall_ns = context_.now_ns;
   }
+}
+
+void HealthModel::update_slow_voters() {
+  const auto find_slow_voters = [&](auto get_delay_ns, Nanoseconds margin_ns) {
+    const Nanoseconds quorum_delay_ns = -context_.peers.get_quorum_value([&](const Peer& peer) {
+      return get_health(peer).can_acknowledge() ? -get_delay_ns(replicator_.get_progress(peer)) : -INT64_MAX;
+    });
+    return context_.peers.compute_voter_mask([&](const Peer& peer) {
+      return (get_delay_ns(replicator_.get_progress(peer)) - margin_ns) / 2 > quorum_delay_ns;
+    });
+  };
+  const auto get_write_delay_ns = [](const Progress& progress) { return progress.write_delay.delay_ns; };
+  const auto get_round_trip_ns = [](const Progress& progress) { return progress.pacer.get_min_round_trip_ns(); };
+  const std::uint64_t slow_mask = find_slow_voters(get_write_delay_ns, context_.timing.slow_write_margin_ns) |
+                                  find_slow_voters(get_round_trip_ns, context_.options.election_timeout_ns);
+  for (const Peer* peer : context_.peers.get_voters())
+    history_[context_.peers.get_slot_index(*peer)].is_slow = context_.peers.has_voter_bit(slow_mask, *peer);
 }
 
 }  // namespace flatlog

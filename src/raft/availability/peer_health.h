@@ -33,6 +33,7 @@ struct PeerHealth {
   bool is_verified = false;  // Both now and in its last response.
   bool is_disk_stalled = false;
   bool has_stalled_recently = false;
+  bool is_slow = false;  // Its disk or link is so much slower than a majority's that a transfer to it delays commits.
   LogSpace log_space = LogSpace::kAvailable;
   LogHealth log = LogHealth::kBehind;
   bool is_fetching = false;
@@ -77,12 +78,14 @@ class HealthModel {
 
   void record_response(const Peer& peer) { history_[context_.peers.get_slot_index(peer)].has_exited = false; }
   void record_exit(const Peer& peer) { history_[context_.peers.get_slot_index(peer)].has_exited = true; }
-  // Call once per heartbeat interval.
+  // Call both once per heartbeat interval.
   void record_stalls();
+  void update_slow_voters();
 
  private:
   struct History {
     bool has_exited = false;
+    bool is_slow = false;
     Nanoseconds last_stall_ns = 0;
   };
 

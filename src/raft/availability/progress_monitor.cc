@@ -195,6 +195,19 @@ bool ProgressMonitor::has_progress_timed_out() const {
   return context_.now_ns - start_ns >= get_timeout_ns(step_down_count);
 }
 
+bool ProgressMonitor::have_deliveries_stopped() const {
+  const Nanoseconds oldest_ns = context_.now_ns - std::max(context_.timing.delivery_timeout_ns, min_timeout_ns_);
+  if (delivery_sample_.time_ns > oldest_ns || is_sample_from_overload_ ||
+      context_.step_down_backoff.step_down_count > 0)
+    return false;
+  // A follower that is busy refuses the entries that arrive.
+  return !health_.has_majority([&](const Peer& peer, const PeerHealth& health) {
+    const Nanoseconds delivery_ns = deliveries_[context_.peers.get_slot_index(peer)].last_delivery.time_ns;
+    return context_.is_local(peer) || (can_write_entries(peer, health) &&
+                                       std::max(delivery_ns, replicator_.get_progress(peer).resume_ns) > oldest_ns);
+  });
+}
+
 void ProgressMonitor::record_step_down() {
   StepDownBackoff& backoff = context_.step_down_backoff;
   backoff.step_down_count = std::min(backoff.step_down_count + 1, kMaxStepDownCount);

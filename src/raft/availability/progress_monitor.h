@@ -40,6 +40,9 @@ class ProgressMonitor {
   }
   // Returns whether a write or a delivery that a commit needs has exceeded the progress timeout.
   [[nodiscard]] bool has_progress_timed_out() const;
+  // Returns whether the followers that a commit needs have responded, but received nothing, for the delivery timeout.
+  // False during a backoff, and if an overload came first.
+  [[nodiscard]] bool have_deliveries_stopped() const;
   void record_step_down();
   // Call once per heartbeat interval while clients are refused because requests queue.
   void record_overload() { overload_end_ns_ = context_.now_ns + context_.timing.progress_timeout_ns; }

@@ -114,6 +114,14 @@ TEST_F(DiskErrorScenario, UnreadableSnapshotsAreSavedAgainForAReplicaThatNeedsOn
   converge_cluster();
 }
 
+TEST_F(DiskErrorScenario, LogsThatFillTogetherCauseNoTransfer) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    start_cluster({.seed = seed, .replica_count = 3});
+    set_snapshot_volumes_full(kAllIds, true);
+    EXPECT_EQ(fill_log(1).reason, Reason::kLogFull) << "seed=" << seed;
+  }
+}
+
 TEST_F(DiskErrorScenario, FullSnapshotVolumesCauseBusyRepliesAndNoExit) {
   start_cluster({.replica_count = 3});
   set_snapshot_volumes_full(kAllIds, true);

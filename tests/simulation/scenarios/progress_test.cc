@@ -2,7 +2,6 @@
 #include "simulation/raw_client.h"
 #include "simulation/recording_state_machine.h"
 #include "simulation/scenarios/scenario.h"
-#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -266,10 +265,10 @@ TEST_F(ProgressScenario, PauseOf40MsCausesNoRefusal) {
   }
 }
 
-TEST_F(ProgressScenario, KnownIssueLeaderThatDeliversOnlyHeartbeatsDelaysTheFailover) {
+TEST_F(ProgressScenario, LeaderThatDeliversOnlyHeartbeatsIsReplacedSoon) {
   start_with_default_timeouts(3);
   set_drop_rule([](const PeerFrame& frame) { return frame.source == 1 && has_entries(frame); });
-  check_known_issue(measure_commit_latency_ns() < 500 * kMillisecond, "commits stop for over 500 ms");
+  EXPECT_LT(measure_commit_latency_ns(), 300 * kMillisecond);
 }
 
 TEST_F(ProgressScenario, SecondStepDownIsFastIfTheSuccessorCommittedInTime) {
