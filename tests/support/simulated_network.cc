@@ -111,7 +111,8 @@ class SimulatedDialer final : public Dialer {
   }
 
   DialResult connect_to(SimulatedEndpoint* remote) {
-    if (remote == nullptr) return {.status = DialStatus::kRefused, .error = "the connection was refused"};
+    if (remote == nullptr || network_.rejected_links_.contains({endpoint_.options_.host_id, remote->options_.host_id}))
+      return {.status = DialStatus::kRefused, .error = "the connection was refused"};
     if (remote->options_.cluster_id != endpoint_.options_.cluster_id) {
       return {.status = DialStatus::kRejected, .error = "cluster_id differs"};
     }
@@ -124,6 +125,7 @@ class SimulatedDialer final : public Dialer {
     }
     SimulatedListener* const listener = remote->select_listener(channel_);
     if (listener == nullptr) return {.status = DialStatus::kRejected, .error = "the channel has no listener"};
+    if (channel_ == Channel::kPeer) ++network_.peer_connection_count_;
     auto [local_end, remote_end] = SimulatedSocket::create_pair(endpoint_, *remote, channel_);
     listener->enqueue_connection(std::move(remote_end));
     return {.status = DialStatus::kConnected, .connection = std::move(local_end)};
@@ -192,6 +194,7 @@ void SimulatedNetwork::unblock_link(HostId source, HostId destination) {
 
 void SimulatedNetwork::unblock_all_links() {
   blocked_links_.clear();
+  rejected_links_.clear();
   resume_deliveries();
 }
 
@@ -202,6 +205,13 @@ bool SimulatedNetwork::is_link_blocked(HostId source, HostId destination) const 
 void SimulatedNetwork::reset_connections(HostId host_id) {
   for (SimulatedSocket* socket : sockets_) {
     if (socket->host_id_ == host_id) socket->reset_connection();
+  }
+}
+
+void SimulatedNetwork::reject_link(HostId first, HostId second) {
+  rejected_links_.insert({{first, second}, {second, first}});
+  for (SimulatedSocket* socket : sockets_) {
+    if (socket->host_id_ == first && socket->remote_host_id_ == second) socket->reset_connection();
   }
 }
 

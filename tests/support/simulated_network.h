@@ -77,6 +77,13 @@ class SimulatedNetwork {
   // Delays everything that `host_id` sends by `delay_ns` more.
   void set_host_delay(HostId host_id, Nanoseconds delay_ns) { host_delays_ns_[host_id] = delay_ns; }
 
+  // The same for the connections from `source` to `destination`.
+  void set_link_delay(HostId source, HostId destination, Nanoseconds delay_ns) {
+    link_delays_ns_[{source, destination}] = delay_ns;
+  }
+  // Resets the connections between two hosts and refuses their dials, as a firewall may, until unblock_all_links.
+  void reject_link(HostId first, HostId second);
+
   // All connections of `host_id` then share one link with an unlimited queue. Datagrams of clients bypass it.
   void set_host_rate(HostId host_id, std::int64_t bytes_per_s) { host_links_[host_id].bytes_per_s = bytes_per_s; }
 
@@ -86,6 +93,8 @@ class SimulatedNetwork {
   // Closes the host's connections at both ends, and discards the bytes in flight.
   void reset_connections(HostId host_id);
   void reset_random_connection();
+  // Returns how many peer connections have been opened.
+  [[nodiscard]] std::size_t get_peer_connection_count() const { return peer_connection_count_; }
 
   // The host goes silent: nobody is told, and dials time out. Call before destroying its endpoint.
   void power_off_host(HostId host_id);
@@ -127,11 +136,14 @@ class SimulatedNetwork {
   Scheduler& scheduler_;
   NetworkConditions conditions_;
   Nanoseconds peer_stall_end_ns_ = 0;
+  std::size_t peer_connection_count_ = 0;
   FrameFilter frame_filter_;
   FrameFilter datagram_filter_;
   std::map<HostId, std::function<void()>> preemption_hooks_;
   std::vector<SimulatedDatagramSockets*> datagram_sockets_;
   std::set<Link> blocked_links_;
+  std::set<Link> rejected_links_;
+  std::map<Link, Nanoseconds> link_delays_ns_;
   std::set<HostId> powered_off_hosts_;
   std::map<HostId, Nanoseconds> host_delays_ns_;
   std::map<HostId, HostLink> host_links_;

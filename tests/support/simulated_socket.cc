@@ -139,7 +139,8 @@ PacketKeys SimulatedSocket::derive_packet_keys(std::uint64_t channel_id) const {
 
 void SimulatedSocket::enqueue_segment(Bytes bytes) {
   input_.insert(input_.end(), bytes.begin(), bytes.end());
-  const Nanoseconds delay_ns = network_.draw_delay_ns() + network_.host_delays_ns_[remote_host_id_];
+  const Nanoseconds delay_ns = network_.draw_delay_ns() + network_.host_delays_ns_[remote_host_id_] +
+                               network_.link_delays_ns_[{remote_host_id_, host_id_}];
   const Nanoseconds stall_end_ns = info_.channel == Channel::kPeer ? network_.peer_stall_end_ns_ : 0;
   const Nanoseconds send_time_ns = network_.reserve_link(remote_host_id_, bytes.size(), stall_end_ns);
   segments_.push_back({send_time_ns + delay_ns, bytes.size()});
