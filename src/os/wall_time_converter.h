@@ -18,7 +18,9 @@ class WallTimeConverter {
       jump_time_ns_.store(now_ns);
       offset_ns_.store(offset_ns);
     }
-    return std::min(std::max(wall_time_ns - offset_ns, jump_time_ns_.load()), now_ns);
+    const Nanoseconds time_ns = wall_time_ns - offset_ns;
+    // An earlier time is from another offset, and says nothing about the age. The jump may be long ago.
+    return time_ns < jump_time_ns_.load() ? now_ns : std::min(time_ns, now_ns);
   }
 
  private:

@@ -19,5 +19,13 @@ TEST(WallTimeConverterTest, JumpOfTheWallClockLeavesResultsBetweenTheTrueTimeAnd
   }
 }
 
+// The kernel's timestamps lack a shift that a preloaded library adds to the clock of the process.
+TEST(WallTimeConverterTest, TimeOfAnotherClockIsNotAsOldAsTheProcess) {
+  constexpr Nanoseconds kShiftNs = 1'000'000;
+  WallTimeConverter converter;
+  converter.convert_to_monotonic(0, kShiftNs, 10);
+  EXPECT_EQ(converter.convert_to_monotonic(9'000, kShiftNs, 9'001), 9'001);
+}
+
 }  // namespace
 }  // namespace flatlog
