@@ -50,4 +50,4 @@ The window only grew, to 8,192 entries. On a slower log those were a standing qu
 | Time one entry per round | Rejected on paper. With group commit, an entry takes between one and two writes without any queue, so the threshold would have to allow a whole batch. |
 | **The shortest delay of a round,** from the timestamp of the last applied entry | It is one write unless a full batch was waiting. It needs no state outside the pacer. In the unit test's model of a disk, it uses 79% of the capacity at a mean latency of 2.1 writes. |
 
-The base delay is the shortest of the drain. After 12 reductions in a row it is replaced, or a disk that becomes slower would leave 8 entries per round.
+The base delay is the shortest of the drain. [Long rounds with few no-ops raise it](bugs/overload/jitter-slows-the-expiry.md), or a slower disk or jitter would leave 8 entries per round.

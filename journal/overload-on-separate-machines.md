@@ -81,7 +81,7 @@ One run per row, so only large differences count. The first seven rows are from 
 - **This network's capacity rises with its delay,** because paced sessions fill their packets. I first blamed the concurrency limit for the fall to 132,000/s, and then its rule that ends the pacing. Counters showed that 99% of the moves to TCP came from the generator's flush.
 - **Relay routes changed with the jitter,** and each change resent entries. That is fixed, but the worst seconds did not improve measurably.
 - **One run failed its verification,** that with 360,000/s. Its first deposits found funds held on accounts that the previous run had used. That run had released its accounts 1 s after its last deadline, while the idle leader still appended
-  only about 2,000 no-ops/s, which expire 8,000 holds/s. That is the [expiry's smallest window](expiry-pacing.md) per round trip, so the pacer probably takes this network's jitter for a queue. **It is not fixed.** Later runs paused for some seconds first.
+  only about 2,000 no-ops/s, which expire 8,000 holds/s. That is the [expiry's smallest window](expiry-pacing.md) per round trip, so the pacer probably takes this network's jitter for a queue. [That was fixed later.](bugs/overload/jitter-slows-the-expiry.md) Later runs paused for some seconds first.
 
 ## What stands in the way
 

@@ -31,7 +31,10 @@ class TimerPacer {
   // Call in each cycle in which no work is overdue.
   void stop_pacing() { is_pacing_ = false; }
   // Call while clients are refused for overload. Their commands do timer work too.
-  void minimize_window() { window_count_ = kMinWindowCount; }
+  void minimize_window() {
+    window_count_ = kMinWindowCount;
+    jitter_ns_ = 0;
+  }
 
   // Call in each other cycle, and append the returned number of no-ops.
   std::size_t take_no_op_count(Nanoseconds now_ns, const LogPosition& position) {
@@ -54,6 +57,7 @@ class TimerPacer {
     const Index no_op_count = std::min(credit_count, window_end_index - std::min(window_end_index, last_index));
     paced_time_ns_ += static_cast<Nanoseconds>(no_op_count) * kEntryIntervalNs;
     paced_index_ = last_index + no_op_count;
+    round_no_op_count_ += no_op_count;
     return no_op_count;
   }
 
@@ -63,8 +67,6 @@ class TimerPacer {
   static constexpr Nanoseconds kDelayToleranceNs = 250 * kMicrosecond;
   // After the first queue, the window grows by this fraction of the applied entries.
   static constexpr Index kGrowthDivisor = 8;
-  // A delay that outlasts this many reductions of the window is that of a slower disk or network.
-  static constexpr int kMaxQueuedRoundCount = 12;
 
   // A round ends when the first entry that was appended in it is applied. Its delay is the shortest in it, because
   // with group commit, only the last entry of a batch shows whether a full batch was waiting before it.
@@ -77,25 +79,29 @@ class TimerPacer {
     if (applied_index_ < round_end_index_) return;
     round_end_index_ = position.last_index + 1;
     const Nanoseconds delay_ns = std::exchange(round_delay_ns_, kNoDeadline);
-    if (delay_ns < base_delay_ns_ || queued_round_count_ == kMaxQueuedRoundCount) base_delay_ns_ = delay_ns;
-    if (delay_ns <= base_delay_ns_ + (base_delay_ns_ / kToleranceDivisor) + kDelayToleranceNs) {
-      queued_round_count_ = 0;
-      return;
-    }
-    ++queued_round_count_;
+    base_delay_ns_ = std::min(base_delay_ns_, delay_ns);
+    const Nanoseconds normal_delay_ns = base_delay_ns_ + jitter_ns_;
+    const Nanoseconds tolerance_ns = (normal_delay_ns / kToleranceDivisor) + kDelayToleranceNs;
+    const Index no_op_count = previous_no_op_count_ + round_no_op_count_;
+    previous_no_op_count_ = std::exchange(round_no_op_count_, 0);
+    if (delay_ns <= normal_delay_ns + tolerance_ns) return;
+    // So few no-ops cause no queue, so the disk or network varies or has slowed. One stall moves only one step.
+    if (no_op_count <= 4 * kMinWindowCount) jitter_ns_ += tolerance_ns;
     has_queued_ = true;
     window_count_ = std::max(window_count_ / 2, kMinWindowCount);
   }
 
   bool is_pacing_ = false;
   bool has_queued_ = false;
-  int queued_round_count_ = 0;  // Consecutive.
+  Index round_no_op_count_ = 0;
+  Index previous_no_op_count_ = 0;  // Of the round before.
   Index window_count_ = kMinWindowCount;
   Index growth_credit_ = 0;  // In 1/kGrowthDivisor of an entry.
   Index applied_index_ = 0;
   Index round_end_index_ = 0;
   Nanoseconds round_delay_ns_ = kNoDeadline;
   Nanoseconds base_delay_ns_ = kNoDeadline;  // The shortest of the rounds.
+  Nanoseconds jitter_ns_ = 0;                // How far the delay exceeds that without a queue of no-ops.
   Index paced_index_ = 0;                    // The entries up to it have used the time up to paced_time_ns_.
   Nanoseconds paced_time_ns_ = 0;
 };

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <random>
 
 namespace flatlog {
 namespace {
@@ -11,6 +12,7 @@ struct Load {
   Nanoseconds command_interval_ns = 0;
   Nanoseconds commit_latency_ns = 0;
   Nanoseconds cycle_ns = kMicrosecond;
+  Nanoseconds max_jitter_ns = 0;  // Added to commit_latency_ns, and drawn again at the start of each such period.
 };
 
 struct Drain {
@@ -26,6 +28,8 @@ Drain simulate_drain(const Load& load, Index required_count) {
   std::deque<Nanoseconds> append_times_ns;  // Of the unapplied entries.
   Index applied_index = 0;
   Nanoseconds applied_time_ns = 0;
+  std::minstd_rand random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  Nanoseconds latency_ns = load.commit_latency_ns;
   Nanoseconds next_command_ns = load.command_interval_ns;
   for (Nanoseconds& now_ns = drain.duration_ns; applied_index < required_count; now_ns += load.cycle_ns) {
     for (; next_command_ns <= now_ns; next_command_ns += load.command_interval_ns) append_times_ns.push_back(now_ns);
@@ -34,7 +38,10 @@ Drain simulate_drain(const Load& load, Index required_count) {
     append_times_ns.insert(append_times_ns.end(), count, now_ns);
     drain.no_op_count += count;
     if (now_ns > kMillisecond) drain.max_burst_count = std::max(drain.max_burst_count, count);
-    for (; !append_times_ns.empty() && append_times_ns.front() + load.commit_latency_ns <= now_ns; ++applied_index) {
+    if (load.max_jitter_ns != 0 && now_ns % load.max_jitter_ns == 0) {
+      latency_ns = load.commit_latency_ns + (static_cast<Nanoseconds>(random()) % load.max_jitter_ns);
+    }
+    for (; !append_times_ns.empty() && append_times_ns.front() + latency_ns <= now_ns; ++applied_index) {
       applied_time_ns = append_times_ns.front();
       append_times_ns.pop_front();
     }
@@ -49,6 +56,13 @@ TEST(TimerPacerTest, DrainsAtFullSpeedUnderEveryLoad) {
       const Drain drain = simulate_drain({kSecond / rate, load.commit_latency_ns, load.cycle_ns}, 50'000);
       EXPECT_LT(drain.duration_ns, 115 * kMillisecond) << "rate=" << rate << " latency_ns=" << load.commit_latency_ns;
     }
+  }
+}
+
+TEST(TimerPacerTest, VaryingDelayOfAnIdleNetworkIsNoQueue) {
+  for (const Nanoseconds jitter_ns : {2 * kMillisecond, 6 * kMillisecond, 20 * kMillisecond}) {
+    const Drain drain = simulate_drain({kSecond, kMillisecond, 50 * kMicrosecond, jitter_ns}, 2'000'000);
+    EXPECT_LT(drain.duration_ns, 10 * kSecond) << "jitter_ns=" << jitter_ns;
   }
 }
 
