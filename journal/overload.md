@@ -1,6 +1,6 @@
 # Admission by measured delay
 
-[Its detector, drains and targets were revised](overload-detection.md), and [0.5.0 replaced the design](standing-queues.md). [The design up to 0.3.0](#where-an-overload-waits) follows it. All runs had five replicas, 2,000
+[Its detector, drains and targets were revised](overload-detection.md), and [0.5.0 added limits in the sessions](standing-queues.md). [The design up to 0.3.0](#where-an-overload-waits) follows it. All runs had five replicas, 2,000
 connections and the peak's mix on a 32-vCPU machine, on `emulated` unless noted, and verified. Times are in ms.
 
 ## Problem with 0.3.0

@@ -1,6 +1,7 @@
 # One control for every queue
 
-This replaces [admission by measured delay](overload.md) and [its detector](overload-detection.md). Model figures are from `tests/simulation/overload_model.h`, at a tenth of
+This first replaced [admission by measured delay](overload.md) and [its detector](overload-detection.md). It did worse for the leader's own queues, so [those are back](bugs/overload/limits-slower-than-the-interval.md),
+and the sessions' limits now cover only the other queues. Model figures are from `tests/simulation/overload_model.h`, at a tenth of
 production's rates and gateways. Real ones are from a shared 32-vCPU machine with five replicas and 2,000 separate gateways, on `emulated`, which is not durable. Times are in ms.
 
 ## Problem

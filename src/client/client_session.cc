@@ -19,6 +19,8 @@ constexpr std::uint64_t kMinConnectionRequestCount = kBulkRequestCount / 2;
 // Above this request interval, a connection would carry each request in packets of its own, which prolongs an overload
 // of the network. See journal/separate-machines.md.
 constexpr Nanoseconds kMaxBulkIntervalNs = 250 * kMicrosecond;
+// So would that of a limited session with at most this many requests. More would wait for the congestion window.
+constexpr std::size_t kMaxLimitedRequestCount = 64;
 // After this many short results in a row, queries may use datagrams again. A long result then takes a second attempt.
 constexpr std::size_t kLongQueryCredit = 16;
 constexpr int kMaxProbeCount = 60;  // Two for each retransmission timeout.
@@ -70,7 +72,9 @@ SubmitResult ClientSession::queue_request(RequestType type, Bytes payload, const
 }
 
 bool ClientSession::is_within_limit(bool is_query) {
-  return options_.waits_in_overload || limiter_.try_admit_request(unfinished_count_, is_query, context_.now_ns);
+  if (options_.waits_in_overload) return true;
+  return limiter_.try_admit_request(unfinished_count_, is_query, context_.now_ns) &&
+         context_.throttle.try_admit_request(throttle_state_, unfinished_count_, is_query, context_.now_ns);
 }
 
 SubmitResult ClientSession::refuse_overflow(Reason reason) {
@@ -81,22 +85,13 @@ SubmitResult ClientSession::refuse_overflow(Reason reason) {
 // The time for which a reply waits for the application's poll is no queue.
 void ClientSession::record_load(const Request& request, const ReplyHeader& header, Nanoseconds arrival_time_ns) {
   if (options_.waits_in_overload) return;
-  limiter_.record_reply(header.queue_target);
-  if (header.status == Status::kOk) {
-    const Nanoseconds end_ns = arrival_time_ns > request.submit_time_ns ? arrival_time_ns : context_.now_ns;
-    const Nanoseconds delay_ns = end_ns - request.submit_time_ns;
-    const Nanoseconds leader_delay_ns = header.commit_delay_ns != 0 ? header.commit_delay_ns : header.send_delay_ns;
-    limiter_.record_completion(delay_ns, {leader_delay_ns, leader_delay_ns - header.append_delay_ns},
-                               unfinished_count_ - 1, context_.now_ns);
-    const bool is_retransmitted_datagram =
-        header.request_number != 0 && request.completion.attempt_count > 1 && !request.attempts.may_be_appended;
-    // If the leader has taken most of the time, the retransmission was needless.
-    if (is_retransmitted_datagram && 2 * leader_delay_ns < delay_ns) {
-      limiter_.record_loss(unfinished_count_ - 1, context_.now_ns);
-    }
-  } else if (header.reason == Reason::kQueueFull) {
-    limiter_.record_loss(unfinished_count_ - 1, context_.now_ns);
-  }
+  limiter_.record_reply(context_.now_ns);
+  const bool is_query = request.completion.is_query;
+  // The reply to a repeated command does not tell how long the first attempt was in the log.
+  if (header.status != Status::kOk || (!is_query && header.commit_delay_ns == 0)) return;
+  const Nanoseconds end_ns = arrival_time_ns > request.submit_time_ns ? arrival_time_ns : context_.now_ns;
+  const Nanoseconds commit_ns = is_query ? 0 : header.commit_delay_ns - header.append_delay_ns;
+  limiter_.record_completion(end_ns - request.submit_time_ns, commit_ns, unfinished_count_ - 1, context_.now_ns);
 }
 
 // Without a leader, the window holds the requests of a failover. Only a timer may check, because a poll reads the
@@ -275,7 +270,8 @@ ClientSession::TransportKind ClientSession::select_transport(const Request& requ
     return TransportKind::kConnection;
   }
   const std::uint64_t later_count = submit_count_ - request.submit_number;
-  const bool is_slow = limiter_.get_request_interval_ns() > kMaxBulkIntervalNs;
+  const bool is_slow = context_.throttle.get_interval_ns(context_.now_ns) > kMaxBulkIntervalNs ||
+                       (limiter_.is_limiting() && unfinished_count_ <= kMaxLimitedRequestCount);
   const bool may_wait = mode == SendMode::kPaced || is_slow;
   if (uses_connection && connection_attempt_count_ > 0) {
     if (needs_connection_ || (!is_slow && connection_attempt_count_ + later_count >= kMinConnectionRequestCount)) {
@@ -472,6 +468,7 @@ bool ClientSession::handle_reply(ReplyHeader header, Bytes payload, Nanoseconds 
   switch (static_cast<RequestType>(header.frame.type)) {
     case RequestType::kCommand:
     case RequestType::kQuery:
+      context_.throttle.record_reply(header.request_interval, context_.now_ns);
       handle_request_reply(header, payload, arrival_time_ns);
       return true;
     case RequestType::kOpenDatagramChannel:

@@ -23,7 +23,9 @@ class ClientSession : public ListNode, public TimerNode {
     return std::min(commands_.count_free_slots(), queries_.count_free_slots());
   }
   [[nodiscard]] bool is_session_table_full() const { return is_session_table_full_; }
-  [[nodiscard]] bool is_overloaded() const { return limiter_.is_queue_standing() || limiter_.is_limiting(); }
+  [[nodiscard]] bool is_overloaded() const {
+    return context_.throttle.is_active(context_.now_ns) || limiter_.is_limiting();
+  }
 
   // These four take effect at the next send_requests. `type` is kCommand or kQuery.
   SubmitResult queue_request(RequestType type, Bytes payload, const RequestOptions& options);
@@ -139,6 +141,7 @@ class ClientSession : public ListNode, public TimerNode {
   std::uint64_t submit_count_ = 0;
   std::size_t unfinished_count_ = 0;
   ConcurrencyLimiter limiter_;
+  RequestThrottle::SessionState throttle_state_;
   // After a retryable refusal, sending waits for the other replies, so that all retries keep their order.
   bool is_draining_ = false;
   Nanoseconds resume_time_ns_ = 0;  // After a kBusy that must be retried.

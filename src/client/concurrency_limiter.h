@@ -1,21 +1,21 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 
-#include "protocol/queue_monitor.h"
+#include "flatlog/state_machine.h"
+#include "protocol/backlog_growth.h"
 
 namespace flatlog {
 
-// While a queue stands between a session's submit calls and their replies, limits its unfinished requests to what
-// completes within a target delay. The limit is at least 1, and converges to the same value in all sessions. The
-// session judges the wait outside the leader's log, and an overloaded leader states a target for its own part.
+// Bounds the queues that the leader cannot see: in the library, the network and a paused connection. While one stands
+// and the session's backlog keeps rising, it limits the unfinished requests to what completes within a target delay.
+// The limit converges to the same value in all sessions.
 class ConcurrencyLimiter {
  public:
-  // The parts of a delay that end with the commit or the execution.
-  struct LeaderDelay {
-    Nanoseconds total_ns = 0;  // From the arrival in the socket.
-    Nanoseconds admitted_ns = 0;
-  };
+  // A session cannot tell a shared queue from a path that has become slower, and a target below the path's delay would
+  // stop it. So the target exceeds the delay of the unloaded path by more than any ordinary round trip.
+  static constexpr Nanoseconds kMaxQueueNs = 300 * kMillisecond;
 
   // Returns whether the session may add a request to its `unfinished_count`. Commands have priority over queries.
   bool try_admit_request(std::size_t unfinished_count, bool is_query, Nanoseconds now_ns) {
@@ -29,55 +29,51 @@ class ConcurrencyLimiter {
   // Call instead if the window or pool is full.
   void record_overflow(std::size_t unfinished_count, Nanoseconds now_ns);
 
-  // `queue_target` is that of a reply to a command or query.
-  void record_reply(std::uint16_t queue_target) {
-    const bool is_old_leader = queue_target > kMaxQueueTargetCode;
-    leader_target_ns_ = is_old_leader ? QueueMonitor::kShortQueueNs : decode_queue_target(queue_target);
+  // Call for each reply to a command or query.
+  void record_reply(Nanoseconds now_ns) {
     is_stalled_ = false;
+    progress_time_ns_ = now_ns;
   }
-  // Then call one of these if the request was served, or refused or lost once, with the count of the others.
-  void record_completion(Nanoseconds delay_ns, const LeaderDelay& leader_delay, std::size_t unfinished_count,
-                         Nanoseconds now_ns);
-  void record_loss(std::size_t unfinished_count, Nanoseconds now_ns);
+  // Then call this if the request was served, with the count of the others. `commit_ns` is the part of `delay_ns` that
+  // a command spent in the log. Only the leader can tell whether that is an overload, or another caller's full window.
+  void record_completion(Nanoseconds delay_ns, Nanoseconds commit_ns, std::size_t unfinished_count, Nanoseconds now_ns);
   // A registration shows the delay of the path before the session's own load does.
-  void record_registration(Nanoseconds delay_ns) { monitor_.record_path_delay(delay_ns); }
+  void record_registration(Nanoseconds delay_ns) { min_delay_ns_ = std::min(min_delay_ns_, delay_ns); }
   // `submit_time_ns` is that of the oldest unfinished request. Returns when to call again.
   Nanoseconds check_progress(Nanoseconds submit_time_ns, Nanoseconds now_ns);
 
   [[nodiscard]] bool is_limiting() const { return limit_ != 0; }
-  [[nodiscard]] bool is_queue_standing() const { return leader_target_ns_ != 0 || monitor_.is_standing(); }
-  // Returns the mean time between two requests that the limit allows, or 0 without one.
-  [[nodiscard]] Nanoseconds get_request_interval_ns() const {
-    return is_limiting() ? static_cast<Nanoseconds>(static_cast<double>(delay_ns_) / limit_) : 0;
-  }
 
  private:
   static constexpr int kMinRiseCount = 4;
   static constexpr std::size_t kMaxStalledCount = 16;
 
+  struct Period {
+    Nanoseconds start_ns = 0;
+    std::size_t completion_count = 0;
+    Nanoseconds min_delay_ns = kNoDeadline;
+  };
+
   void record_idle_time(Nanoseconds now_ns);
   void try_start_limiting(std::size_t unfinished_count, Nanoseconds now_ns);
   bool try_admit_within_limit(std::size_t unfinished_count, bool is_query, Nanoseconds now_ns);
-  void update_limit(Nanoseconds leader_delay_ns, std::size_t unfinished_count);
-  void revise_target(Nanoseconds now_ns);
-  [[nodiscard]] Nanoseconds get_target_delay_ns() const;
+  void update_period(Nanoseconds now_ns);
+  void update_limit(std::size_t unfinished_count, Nanoseconds now_ns);
+  [[nodiscard]] Nanoseconds get_target_delay_ns() const { return 2 * min_delay_ns_ + kMaxQueueNs; }
 
-  QueueMonitor monitor_{QueueMonitor::kLongQueueNs};
-  BacklogGrowth growth_;  // Since the last completion without a queue.
-  Nanoseconds leader_target_ns_ = 0;
-  Nanoseconds delay_ns_ = 0;       // Of the latest completion.
-  Nanoseconds path_delay_ns_ = 0;  // The same without its wait after the admission.
+  BacklogGrowth growth_;                       // Since the last completion without a queue.
+  Nanoseconds delay_ns_ = 0;                   // Of the latest completion.
+  Nanoseconds path_delay_ns_ = 0;              // The same without the commit.
+  Nanoseconds min_delay_ns_ = 3600 * kSecond;  // The shortest whole delay.
+  Nanoseconds standing_delay_ns_ = 0;          // The shortest path delay of the last period.
   Nanoseconds completion_time_ns_ = 0;
-  Nanoseconds loss_time_ns_ = 0;    // When losses were last frequent under a limit.
-  Nanoseconds resume_time_ns_ = 0;  // Of the last check_progress that came late.
+  Period period_;
+  double usual_rate_ = 0;  // Completions per nanosecond. It rises within one period, and falls within several.
+  Nanoseconds progress_time_ns_ = 0;  // Of the last reply, or check_progress that came late.
   bool is_stalled_ = false;
-  double loss_fraction_ = 0;             // A moving average.
   double limit_ = 0;                     // 0 is none.
-  double burst_count_ = 0;               // Requests above the limit, saved while the session was idle.
-  Nanoseconds end_time_ns_ = 0;          // Of the limit, unless a queue stands.
-  Nanoseconds max_trial_delay_ns_ = 0;   // A longer standing delay fails the last trial.
-  int trial_count_ = 0;                  // Since the last completion without a queue.
-  Nanoseconds ample_limit_time_ns_ = 0;  // When the limit was last far from its minimum, or a trial began.
+  Nanoseconds end_time_ns_ = 0;          // Of the limit.
+  Nanoseconds ample_limit_time_ns_ = 0;  // When the limit was last above its minimum.
 };
 
 }  // namespace flatlog

@@ -6,6 +6,7 @@
 #include "client/datagram_endpoint.h"
 #include "client/leader_tracker.h"
 #include "client/request_pool.h"
+#include "client/request_throttle.h"
 #include "client/session_dialer.h"
 #include "client/watch_loans.h"
 
@@ -54,6 +55,7 @@ struct LoopContext {
   SessionDialer dialer;
   DatagramEndpoint datagrams;
   RequestPool pool;
+  RequestThrottle throttle;
   IntrusiveList<Request> finished_requests;
   IntrusiveList<PacedSession> paced_sessions;  // Includes every session in which pacing delays a request.
   TimerHeap<Request> request_timers;

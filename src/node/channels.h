@@ -80,9 +80,11 @@ struct ClientChannel {
   RecordQueue replies;
 };
 
-// The value of ReplyHeader::queue_target. The sequencer writes it, and the agents that send replies read it.
-struct alignas(kCacheLineBytes) SharedQueueTarget {
+// The value of ReplyHeader::request_interval. The sequencer writes it, and the agents that send replies read it.
+struct alignas(kCacheLineBytes) SharedRequestInterval {
   std::atomic<std::uint16_t> code = 0;
+  // Set by a client agent that has no room for a request, and cleared by the sequencer.
+  alignas(kCacheLineBytes) std::atomic<bool> has_agent_overflow = false;
 };
 
 class ConnectionTable;
@@ -94,7 +96,7 @@ struct ClientQueues {
   std::vector<RecordQueue*> requests;  // Of the channels and of the datagram workers.
   ConnectionTable& connections;
   SharedReplyQueue& datagram_replies;
-  SharedQueueTarget& queue_target;
+  SharedRequestInterval& request_interval;
   Counter& repeat_count;               // Further copies of datagram requests.
   std::size_t channel_slot_count = 0;  // Of the DatagramChannelTable.
 };

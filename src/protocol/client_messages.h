@@ -68,8 +68,8 @@ struct ReplyHeader {
   ReplicaId leader_id = 0;  // With kNotLeader and kOutcomeUnknown: the likely leader, or 0.
   Status status = Status::kOk;
   Reason reason = Reason::kNone;
-  std::uint16_t queue_target = 0;    // Nonzero while the leader is overloaded; see queue_monitor.h.
-  std::uint32_t request_number = 0;  // In a datagram: of the answered request. Otherwise 0.
+  std::uint16_t request_interval = 0;  // Nonzero while the leader is overloaded; see request_interval.h.
+  std::uint32_t request_number = 0;    // In a datagram: of the answered request. Otherwise 0.
 };
 static_assert(sizeof(ReplyHeader) == 64);
 

@@ -496,6 +496,13 @@ PeerContacts Raft::list_contacts() const {
   return ids;
 }
 
+Nanoseconds Raft::get_quorum_round_trip_ns() const {
+  if (!is_leader()) return 0;
+  return -context_.peers.get_quorum_value([&](const Peer& peer) {
+    return -get_leader().get_replicator().get_progress(peer).pacer.get_min_round_trip_ns();
+  });
+}
+
 void Raft::fill_status(ReplicaStatus& status) const {
   const RaftOptions& options = context_.options;
   const Membership& membership = context_.log.get_membership();

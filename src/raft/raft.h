@@ -74,6 +74,8 @@ class Raft {
     context_.min_ring_size_log2 = static_cast<std::uint8_t>(size_bytes == 0 ? 0 : std::countr_zero(size_bytes));
   }
   void fill_status(ReplicaStatus& status) const;
+  // Returns the shortest round trip within which a leader reaches a majority, or 0.
+  [[nodiscard]] Nanoseconds get_quorum_round_trip_ns() const;
   [[nodiscard]] HandoverStatus get_handover_status() const;
 
   // A replica serves only while it is kConsistent. From kOutvoted on, it hands over leadership and avoids it.

@@ -1,4 +1,4 @@
-// A queueing model of gateways and a leader, around the real ConcurrencyLimiter and OverloadController. It reaches
+// A queueing model of gateways and a leader, around the real overload control of both. It reaches
 // rates and connection counts for which the cluster simulator would take minutes.
 #pragma once
 
@@ -9,7 +9,9 @@
 #include <vector>
 
 #include "client/concurrency_limiter.h"
+#include "client/request_throttle.h"
 #include "node/sequencer/overload_controller.h"
+#include "node/sequencer/query_limiter.h"
 
 namespace flatlog {
 
@@ -30,10 +32,13 @@ class OverloadModel {
     Nanoseconds reply_delay_ns = 0;  // From the leader to a gateway.
     // Added to a write's duration for each square root of its entry count, up to 500, as on a shared disk.
     Nanoseconds write_growth_ns = 0;
-    std::size_t window_size = SIZE_MAX;  // Of each gateway.
-    bool fills_windows = false;          // Each gateway submits whenever its window has room, and at no other time.
-    std::size_t bulk_window_size = 0;    // Gateway 0 keeps this many requests unfinished, without a limiter.
+    std::size_t window_size = SIZE_MAX;      // Of each gateway.
+    bool fills_windows = false;              // Each gateway submits whenever its window has room, and at no other time.
+    std::size_t bulk_window_size = 0;        // Gateway 0 keeps this many requests unfinished, without a limiter.
+    double max_unanswered_count = INFINITY;  // The sum of the gateways' windows, which limits offered_rate.
     bool has_limiters = true;
+    bool has_old_library =
+        false;  // That of version 0.4 has only the request interval, and applies it to every request.
     bool is_leader_paused = false;
     bool is_disk_paused = false;
     bool are_gateways_paused = false;
@@ -59,7 +64,11 @@ class OverloadModel {
   };
 
   explicit OverloadModel(std::size_t gateway_count)
-      : controller_(arena_, gateway_count + 1), gateways_(gateway_count + 1) {}
+      : controller_(arena_, gateway_count + 1),
+        query_limiter_(arena_, gateway_count + 1),
+        gateways_(gateway_count + 1) {
+    controller_.restart(now_ns_, 0, 0);
+  }
 
   Result run_for(Nanoseconds duration_ns) {
     result_ = {};
@@ -95,6 +104,8 @@ class OverloadModel {
 
   struct Gateway {
     ConcurrencyLimiter limiter;
+    RequestThrottle throttle;
+    RequestThrottle::SessionState session;
     std::size_t unfinished_count = 0;
   };
 
@@ -105,7 +116,7 @@ class OverloadModel {
     Nanoseconds arrival_time_ns = 0;  // At the leader.
     Nanoseconds admission_time_ns = 0;
     Nanoseconds time_ns = 0;  // Of its commit, then of its reply's arrival.
-    std::uint16_t queue_target = 0;
+    std::uint16_t request_interval = 0;
     bool is_refused = false;
   };
 
@@ -134,6 +145,8 @@ class OverloadModel {
       }
     }
     due_count_ += 2 * draw_fraction() * conditions.offered_rate * kStepSeconds;
+    due_count_ = std::min(due_count_, conditions.max_unanswered_count -
+                                          static_cast<double>(input_.requests.size() + commands_.get_backlog_count()));
     for (; due_count_ >= 1 && !conditions.are_gateways_paused; --due_count_) {
       const double fraction = draw_fraction();
       submit_request(
@@ -148,14 +161,20 @@ class OverloadModel {
     }
   }
 
+  bool try_admit_request(Gateway& gateway, bool is_query) const {
+    auto& [limiter, throttle, session, unfinished_count] = gateway;
+    if (conditions.has_old_library) return throttle.try_admit_request(session, 1, is_query, now_ns_);
+    return limiter.try_admit_request(unfinished_count, is_query, now_ns_) &&
+           throttle.try_admit_request(session, unfinished_count, is_query, now_ns_);
+  }
+
   bool submit_request(std::size_t gateway_index, Counts& counts) {
     ++counts.offered_count;
-    auto& [limiter, unfinished_count] = gateways_[gateway_index];
-    if (unfinished_count >= conditions.window_size) {
-      limiter.record_overflow(unfinished_count, now_ns_);
-    } else if (!conditions.has_limiters ||
-               limiter.try_admit_request(unfinished_count, &counts == &result_.queries, now_ns_)) {
-      ++unfinished_count;
+    Gateway& gateway = gateways_[gateway_index];
+    if (gateway.unfinished_count >= conditions.window_size) {
+      gateway.limiter.record_overflow(gateway.unfinished_count, now_ns_);
+    } else if (!conditions.has_limiters || try_admit_request(gateway, &counts == &result_.queries)) {
+      ++gateway.unfinished_count;
       network_.requests.push_back({gateway_index, &counts, now_ns_});
       return true;
     }
@@ -178,7 +197,8 @@ class OverloadModel {
 
   void run_leader() {
     serve_queue(input_, conditions.input_capacity, [this](const Request& request) { admit_request(request); });
-    controller_.record_cycle(now_ns_, commands_, queries_);
+    controller_.record_cycle(now_ns_, commands_.admitted_count, commands_.served_count);
+    query_limiter_.record_cycle(now_ns_, queries_, controller_.get_active_count());
     for (; !written_.empty() && written_.front().time_ns <= now_ns_; written_.pop_front()) {
       ++commands_.served_count;
       send_reply(written_.front());
@@ -187,6 +207,7 @@ class OverloadModel {
       ++queries_.served_count;
       send_reply(request);
     });
+    queries_.is_saturated = !deferred_queries_.requests.empty();
   }
 
   void admit_request(Request request) {
@@ -194,7 +215,9 @@ class OverloadModel {
                                            request.counts == &result_.queries, true};
     QueueProgress& progress = load.is_query ? queries_ : commands_;
     controller_.record_request(load, now_ns_);
-    request.is_refused = !controller_.try_admit_request(load, progress.get_backlog_count(), now_ns_);
+    request.is_refused = (load.is_query && !query_limiter_.try_admit_query(load.connection_index,
+                                                                           queries_.get_backlog_count(), now_ns_)) ||
+                         !controller_.try_admit_request(load, commands_.get_backlog_count(), now_ns_);
     if (request.is_refused) return send_reply(request);
     ++progress.admitted_count;
     request.admission_time_ns = now_ns_;
@@ -203,28 +226,29 @@ class OverloadModel {
 
   void send_reply(Request request) {
     request.time_ns = now_ns_ + conditions.reply_delay_ns;
-    request.queue_target = controller_.get_queue_target();
+    request.request_interval = encode_request_interval(controller_.get_request_interval_ns());
     replies_.push_back(request);
   }
 
   void receive_reply(const Request& request) {
-    auto& [limiter, unfinished_count] = gateways_[request.gateway_index];
+    auto& [limiter, throttle, session, unfinished_count] = gateways_[request.gateway_index];
     --unfinished_count;
-    limiter.record_reply(request.queue_target);
+    limiter.record_reply(now_ns_);
+    throttle.record_reply(request.request_interval, now_ns_);
     if (request.is_refused) {
       ++request.counts->refused_count;
       ++result_.leader_refusal_count;
-      return limiter.record_loss(unfinished_count, now_ns_);
+      return;
     }
     latencies_ns_.push_back(now_ns_ - request.submit_time_ns);
     const Nanoseconds end_ns = request.time_ns - conditions.reply_delay_ns;
-    limiter.record_completion(latencies_ns_.back(),
-                              {end_ns - request.arrival_time_ns, end_ns - request.admission_time_ns}, unfinished_count,
-                              now_ns_);
+    const Nanoseconds commit_ns = request.counts == &result_.queries ? 0 : end_ns - request.admission_time_ns;
+    limiter.record_completion(latencies_ns_.back(), commit_ns, unfinished_count, now_ns_);
   }
 
   Arena arena_{kGibibyte};
   OverloadController controller_;
+  QueryLimiter query_limiter_;
   std::vector<Gateway> gateways_;
   std::minstd_rand random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   Nanoseconds now_ns_ = kSecond;

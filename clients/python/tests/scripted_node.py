@@ -42,8 +42,8 @@ def parse_request(frame):
     return Request(*struct.unpack_from("<4xH2xQQQ", frame), frame[32:])
 
 
-def build_reply(request, status=0, payload=b"", leader_id=0, reason=0, queue_target=0):
-    fields = 64 + len(payload), *request[:3], 100 + request.sequence, leader_id, status, reason, queue_target
+def build_reply(request, status=0, payload=b"", leader_id=0, reason=0, request_interval=0):
+    fields = 64 + len(payload), *request[:3], 100 + request.sequence, leader_id, status, reason, request_interval
     return struct.pack("<IH2xQQQ20xIBBH4x", *fields) + payload
 
 

@@ -202,7 +202,7 @@ def test_batch_waits_for_an_overloaded_leader():
         if request.type != RequestType.COMMAND:
             return leader(frame)
         leader(frame)
-        return build_reply(request, payload=request.payload, queue_target=1)
+        return build_reply(request, payload=request.payload, request_interval=2**16 - 1)
 
     commands = [bytes([number]) for number in range(200)]
     with serve_node(answer_as_overloaded) as node, Client(make_config(node), window_size=16) as client:

@@ -251,6 +251,7 @@ inline std::size_t ReplyRouter::complete_commands(const Deferred& run, std::span
 std::size_t ReplyRouter::complete_queries(std::size_t max_count, const Clock& clock, Nanoseconds max_duration_ns) {
   const Index applied_index = state_.get_applied_id().index;
   std::size_t count = 0;
+  bool has_timed_out = false;
   for (std::optional<Nanoseconds> start_ns; count < max_count; ++count) {
     const Bytes record = queries_.peek_record();
     if (record.empty()) break;
@@ -270,11 +271,13 @@ std::size_t ReplyRouter::complete_queries(std::size_t max_count, const Clock& cl
     if (raft_.get_options().is_embedded) {
       const Nanoseconds now_ns = clock.get_monotonic_ns();
       if (!start_ns) start_ns = now_ns;
-      if (now_ns - *start_ns > max_duration_ns) break;
+      has_timed_out = now_ns - *start_ns > max_duration_ns;
+      if (has_timed_out) break;
     }
     answer_query(query.requester, record.subspan(sizeof(query)), clock);
     pop_query(query.requester);
   }
+  query_progress_.is_saturated = has_timed_out || count == max_count;
   queries_.release_records();
   return count;
 }

@@ -113,7 +113,8 @@ std::size_t ClientAgent::poll(Nanoseconds now_ns) {
     flow_control_.record_replica_load(shared_.count_datagram_requests(),
                                       is_log_space_low(replica_.storage.get_statistics()));
   }
-  queue_target_ = shared_.queue_target.code.load(std::memory_order_relaxed);
+  request_interval_ = shared_.request_interval.code.load(std::memory_order_relaxed);
+  if (request_interval_ != 0) flow_control_.report_overload();
   std::size_t work_count = collect_replies();
   work_count += refresh_notice(now_ns);
   work_count += send_replies(now_ns);
@@ -132,7 +133,7 @@ bool ClientAgent::has_work(Nanoseconds now_ns) const {
          poller_->has_input();
 }
 
-std::size_t ClientAgent::get_group_factor() const { return queue_target_ != 0 ? kSaturatedGroupFactor : 1; }
+std::size_t ClientAgent::get_group_factor() const { return request_interval_ != 0 ? kSaturatedGroupFactor : 1; }
 
 ClientAgent::Slot* ClientAgent::find_slot(std::uint64_t token) {
   Slot& slot = slots_[ConnectionTable::get_slot_index(token) - channel_.index * slots_.size()];
@@ -386,6 +387,7 @@ void ClientAgent::forward_request(Slot& slot, const RequestHeader& request, Byte
   if (!flow_control_.is_full(slot.load, channel_.requests) && requests_.push_request(record, payload)) {
     flow_control_.add_request(slot.load, sizeof(RequestRecord) + payload.size());
   } else {
+    if (!flow_control_.is_overloaded()) shared_.request_interval.has_agent_overflow = true;
     flow_control_.record_overflow(slot.load);
     answer_request(slot, request, Status::kBusy, Reason::kQueueFull);
   }
@@ -401,7 +403,7 @@ void ClientAgent::answer_request(Slot& slot, const RequestHeader& request, Statu
                  .leader_id = notice_.leader_id,
                  .status = status,
                  .reason = reason,
-                 .queue_target = queue_target_},
+                 .request_interval = request_interval_},
                 payload, 1);
 }
 
@@ -414,7 +416,7 @@ std::size_t ClientAgent::collect_replies() {
     if (count == 0) now_ns = replica_.clock.get_monotonic_ns();
     auto record = load_struct<ReplyRecord>(bytes);
     record.header.send_delay_ns = get_delay_ns(record.header.read_time_ns, now_ns);
-    record.header.queue_target = queue_target_;
+    record.header.request_interval = request_interval_;
     if (record.header.reason == Reason::kRingFull || record.header.reason == Reason::kLogFull) {
       flow_control_.report_overload();
     }

@@ -33,7 +33,7 @@ class ClientAgent final : public Agent {
     ConnectionTable& connections;              // Has Limits::get_slot_count slots for each agent.
     std::atomic<std::size_t>& admitted_count;  // The client connections that count toward Config::max_connections.
     std::atomic<std::size_t>& active_count;    // The connections that have just sent a request.
-    SharedQueueTarget& queue_target;
+    SharedRequestInterval& request_interval;
     DatagramChannelTable* datagram_channels = nullptr;  // Has the same slots. Null without UDP.
     std::function<std::uint64_t()> count_datagram_requests = [] { return 0; };
   };
@@ -144,9 +144,9 @@ class ClientAgent final : public Agent {
   NodeRevocations revocations_;
   Nanoseconds notice_time_ns_ = kNoDeadline;  // When the watchers get it.
   std::uint64_t notice_version_ = 0;
-  bool has_read_backlog_ = false;   // The last poll read kMaxReadsPerPoll connections.
-  std::uint16_t queue_target_ = 0;  // The leader's, at the start of this poll.
-  Nanoseconds wait_start_ns_ = 0;   // Of the requests that are being read.
+  bool has_read_backlog_ = false;       // The last poll read kMaxReadsPerPoll connections.
+  std::uint16_t request_interval_ = 0;  // The leader's, at the start of this poll.
+  Nanoseconds wait_start_ns_ = 0;       // Of the requests that are being read.
   Nanoseconds read_time_ns_ = 0;
   Nanoseconds next_retry_ns_ = 0;
   Nanoseconds next_warning_ns_ = 0;

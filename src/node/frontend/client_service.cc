@@ -24,14 +24,14 @@ ClientService::ClientService(const ReplicaView& replica, const StatusSource& sta
       connections_(arena, channels_.get_slot_count()),
       queues_{.connections = connections_,
               .datagram_replies = datagram_replies_,
-              .queue_target = queue_target_,
+              .request_interval = request_interval_,
               .repeat_count = repeat_count_,
               .channel_slot_count = channels_.get_slot_count()} {
   const ClientAgent::SharedParts shared{status,
                                         connections_,
                                         admitted_connection_count_,
                                         active_connection_count_,
-                                        queue_target_,
+                                        request_interval_,
                                         sockets_ == nullptr ? nullptr : &channels_,
                                         [this] { return count_requests().datagram_count; }};
   const std::span<SocketReadTime> read_times = arena.allocate_array<SocketReadTime>(worker_count);
@@ -43,7 +43,8 @@ ClientService::ClientService(const ReplicaView& replica, const StatusSource& sta
     queues_.requests.push_back(&channel.requests);
     if (sockets_ == nullptr) continue;
     workers_.push_back(std::make_unique<DatagramWorker>(
-        replica, DatagramService{*sockets_, channels_, datagram_replies_, queue_target_, read_times}, index, arena));
+        replica, DatagramService{*sockets_, channels_, datagram_replies_, request_interval_, read_times}, index,
+        arena));
     queues_.requests.push_back(&workers_.back()->get_request_queue());
   }
 }

@@ -36,7 +36,7 @@ class ClientService {
   std::unique_ptr<DatagramSockets> sockets_;
   DatagramChannelTable channels_;
   SharedReplyQueue datagram_replies_;
-  SharedQueueTarget queue_target_;
+  SharedRequestInterval request_interval_;
   Counter repeat_count_;
   ConnectionTable connections_;
   std::atomic<std::size_t> admitted_connection_count_ = 0;

@@ -163,7 +163,7 @@ std::size_t DatagramWorker::queue_replies(std::span<DatagramReply> replies, Nano
       break;
     }
     header.send_delay_ns = get_delay_ns(header.read_time_ns, now_ns);
-    header.queue_target = service_.queue_target.code.load(std::memory_order_relaxed);
+    header.request_interval = service_.request_interval.code.load(std::memory_order_relaxed);
     reply_counters_.count_reply(header);
     copy_bytes(body.subspan(size_bytes), reply.get_frame());
     size_bytes += header.frame.size_bytes;

@@ -18,7 +18,7 @@ struct DatagramService {
   DatagramSockets& sockets;  // One per worker.
   DatagramChannelTable& channels;
   SharedReplyQueue& replies;
-  const SharedQueueTarget& queue_target;
+  const SharedRequestInterval& request_interval;
   std::span<SocketReadTime> read_times;  // By socket.
 };
 

@@ -28,7 +28,8 @@ Admission::Admission(const ReplicaView& replica, InjectedFaults& faults, const C
                replica.config.session_timeout_ns, arena),
       waiting_registrations_(arena, kMaxWaitingRegistrationCount),
       overload_(arena, queues.channel_slot_count),
-      queue_target_(queues.queue_target) {}
+      query_limiter_(arena, queues.channel_slot_count),
+      request_interval_(queues.request_interval) {}
 
 bool Admission::has_applied_term_start() const {
   return raft_.can_serve() && state_.get_applied_id().index >= raft_.get_term_start_index();
@@ -110,18 +111,21 @@ std::size_t Admission::admit_from_queue(RecordQueue& queue) {
 }
 
 void Admission::update_overload() {
+  std::atomic<bool>& has_overflow = request_interval_.has_agent_overflow;
+  if (has_overflow.load(std::memory_order_relaxed) && has_overflow.exchange(false)) overload_.record_agent_overflow();
   const Term term = is_serving() ? raft_.get_vote_state().term : 0;
-  const std::uint16_t previous_target = overload_.get_queue_target();
+  const Nanoseconds previous_interval_ns = overload_.get_request_interval_ns();
   if (std::exchange(overload_term_, term) != term) {
-    overload_.restart(get_entry_progress(), replies_.get_query_progress());
+    overload_.restart(now_ns_, log_.get_last_index(), state_.get_applied_id().index);
+    query_limiter_.restart();
   } else if (term != 0) {
-    overload_.record_cycle(now_ns_, get_entry_progress(), replies_.get_query_progress());
+    overload_.record_cycle(now_ns_, log_.get_last_index(), state_.get_applied_id().index);
+    query_limiter_.record_cycle(now_ns_, replies_.get_query_progress(), overload_.get_active_count());
   }
-  const std::uint16_t target = overload_.get_queue_target();
-  if (target != previous_target) queue_target_.code.store(target, std::memory_order_relaxed);
+  const Nanoseconds interval_ns = overload_.get_request_interval_ns();
+  if (interval_ns == previous_interval_ns) return;
+  request_interval_.code.store(encode_request_interval(interval_ns), std::memory_order_relaxed);
 }
-
-QueueProgress Admission::get_entry_progress() const { return {log_.get_last_index(), state_.get_applied_id().index}; }
 
 OverloadController::Request Admission::describe_load(const RequestRecord& record) const {
   return {.connection_index = ConnectionTable::get_slot_index(record.connection_token),
@@ -131,9 +135,12 @@ OverloadController::Request Admission::describe_load(const RequestRecord& record
 }
 
 bool Admission::check_overload(const RequestRecord& record, std::size_t preceding_count) {
+  const Index in_flight_count = log_.get_last_index() + preceding_count - state_.get_applied_id().index;
   const OverloadController::Request request = describe_load(record);
-  const QueueProgress progress = request.is_query ? replies_.get_query_progress() : get_entry_progress();
-  if (overload_.try_admit_request(request, progress.get_backlog_count() + preceding_count, now_ns_)) return true;
+  const bool has_room =
+      !request.is_query || query_limiter_.try_admit_query(request.connection_index,
+                                                          replies_.get_query_progress().get_backlog_count(), now_ns_);
+  if (has_room && overload_.try_admit_request(request, in_flight_count, now_ns_)) return true;
   replies_.send_reply(record.requester, Status::kBusy, Reason::kQueueFull);
   return false;
 }
@@ -206,7 +213,7 @@ void Admission::admit_run(RequestRecord record, Bytes commands) {
   for (std::size_t offset = 0; offset < candidates.size(); offset += kCacheLineBytes) {
     load_optimistically<std::uint8_t>(&candidates[offset]);
   }
-  const bool is_overloaded = overload_.may_refuse_commands();
+  const bool is_overloaded = overload_.is_overloaded();
   std::size_t count = 0;
   std::size_t size_bytes = 0;
   std::size_t refused_bytes = 0;
@@ -491,6 +498,7 @@ bool Admission::try_finish_registration(const Requester& requester, const Sessio
 bool Admission::reserve_space(const Requester& requester, std::size_t payload_size_bytes) {
   const Reason reason = has_group_space_ ? Reason::kNone : check_space(payload_size_bytes);
   if (reason == Reason::kNone) return true;
+  overload_.record_overflow();
   replies_.send_reply(requester, Status::kBusy, reason);
   return false;
 }

@@ -7,6 +7,7 @@
 #include "node/replica_view.h"
 #include "node/sequencer/backlog_balancer.h"
 #include "node/sequencer/overload_controller.h"
+#include "node/sequencer/query_limiter.h"
 #include "node/sequencer/request_orderer.h"
 #include "node/sequencer/session_evictor.h"
 #include "node/sequencer/timer_pacer.h"
@@ -95,7 +96,6 @@ class Admission {
   // Returns false, after answering busy, if the request would wait too long.
   bool check_overload(const RequestRecord& record, std::size_t preceding_count = 0);
   void update_overload();
-  [[nodiscard]] QueueProgress get_entry_progress() const;
   // Returns false, after answering busy, if an entry of this size does not fit.
   bool reserve_space(const Requester& requester, std::size_t payload_size_bytes);
   void defer_appended(const Requester& requester, Index index);
@@ -148,7 +148,8 @@ class Admission {
   SessionEvictor evictor_;
   FixedQueue<WaitingRegistration> waiting_registrations_;  // For the evictor's scan.
   OverloadController overload_;
-  SharedQueueTarget& queue_target_;
+  QueryLimiter query_limiter_;
+  SharedRequestInterval& request_interval_;
   Term skip_term_ = 0;                   // In which this replica last made the SessionCounter skip numbers.
   Term overload_term_ = 0;               // In which overload_ measures, or 0 while this replica does not serve.
   std::array<Bytes, kGroupSize> group_;  // A local array would be zeroed for every group.

@@ -10,6 +10,7 @@ void Admission::run_timers() {
   has_deleted_file_ = replica_.tasks.files.has_deleted_file;
   connections_.set_time(raft_.get_running_time_ns() + replica_.config.heartbeat_interval_ns);  // Of the next call.
   if (!is_serving()) evictor_.record_not_serving(raft_.get_running_time_ns());
+  overload_.set_round_trip(raft_.get_quorum_round_trip_ns());
   if (raft_.is_leader() && overload_.is_overloaded()) raft_.record_overload();
   update_borrowed_log_bytes();
   if (is_log_full(0)) return;

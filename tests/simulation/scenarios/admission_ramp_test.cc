@@ -32,6 +32,7 @@ class AdmissionRampScenario : public Scenario {
     std::map<Nanoseconds, std::size_t> counts_by_time;
     for (const auto& command : commands) ++counts_by_time[command.timestamp_ns];
     std::vector<std::size_t> counts;
+    counts.reserve(counts_by_time.size());
     for (const auto& [time_ns, count] : counts_by_time) counts.push_back(count);
     return counts;
   }

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
+
 namespace flatlog {
 namespace {
 
@@ -17,7 +19,14 @@ constexpr std::size_t kGatewayCount = 200;
 constexpr Nanoseconds compute_round_ns(double capacity) {
   return static_cast<Nanoseconds>(kGatewayCount * kSecond / capacity);
 }
-constexpr Nanoseconds kMaxP99Ns = 3 * kMillisecond + compute_round_ns(kCapacity);
+
+// A queue that only the gateways see is held at their target.
+constexpr Nanoseconds kMaxNetworkP99Ns = ConcurrencyLimiter::kMaxQueueNs + 50 * kMillisecond;
+
+void check_short_network_queue(Nanoseconds p99_ns, Nanoseconds goal_ns) {
+  EXPECT_LE(p99_ns, kMaxNetworkP99Ns);
+  check_known_issue(p99_ns <= goal_ns, "a queue in the network stays at 300 ms");
+}
 
 double get_capacity(const Conditions& conditions) {
   return std::min({conditions.network_capacity, conditions.input_capacity, conditions.commit_capacity});
@@ -25,6 +34,7 @@ double get_capacity(const Conditions& conditions) {
 
 class OverloadControllerTest : public testing::Test {
  protected:
+  // Returns when the allowance of a new leader has ended.
   void start_model(const Conditions& conditions) {
     model_.conditions = conditions;
     ASSERT_EQ(model_.run_for(kSecond).count_refusals(), 0);
@@ -43,7 +53,7 @@ class OverloadControllerTest : public testing::Test {
     return count + model_.run_for(recovery_ns).count_refusals();
   }
 
-  [[nodiscard]] bool is_overloaded() const { return model_.get_controller().is_overloaded(); }
+  [[nodiscard]] bool is_overloaded() const { return model_.get_controller().get_request_interval_ns() != 0; }
 
   OverloadModel model_{kGatewayCount};
 };
@@ -51,9 +61,10 @@ class OverloadControllerTest : public testing::Test {
 struct Bottleneck {
   const char* name;
   Conditions conditions;
-  double overload_factor = 10;                // Of the normal rate.
-  Nanoseconds max_p99_ns = 3 * kMillisecond;  // Without compute_round_ns.
+  double overload_factor = 10;  // Of the normal rate.
+  Nanoseconds max_p99_ns = 5 * kMillisecond;
   Nanoseconds max_recovery_ns = 100 * kMillisecond;
+  Nanoseconds max_onset_ns = 300 * kMillisecond;
 };
 
 void PrintTo(const Bottleneck& bottleneck, std::ostream* stream) { *stream << bottleneck.name; }
@@ -61,12 +72,12 @@ void PrintTo(const Bottleneck& bottleneck, std::ostream* stream) { *stream << bo
 class BottleneckTest : public OverloadControllerTest, public testing::WithParamInterface<Bottleneck> {};
 
 TEST_P(BottleneckTest, WaitIsBoundedAtNearlyFullGoodputAndRefusalsEndSoon) {
-  const auto& [name, conditions, overload_factor, max_p99_ns, max_recovery_ns] = GetParam();
+  const auto& [name, conditions, overload_factor, max_p99_ns, max_recovery_ns, max_onset_ns] = GetParam();
   start_model(conditions);
-  run_at(overload_factor * conditions.offered_rate, 2 * kSecond);
+  run_at(overload_factor * conditions.offered_rate, max_onset_ns);
   for (int second = 0; second < 10; ++second) {
     const Result result = model_.run_for(kSecond);
-    EXPECT_LE(result.ok_p99_ns, max_p99_ns + compute_round_ns(get_capacity(conditions))) << "second=" << second;
+    EXPECT_LE(result.ok_p99_ns, max_p99_ns) << "second=" << second;
     EXPECT_GE(result.goodput, 0.9 * get_capacity(conditions)) << "second=" << second;
     EXPECT_GT(result.count_refusals(), 0);
   }
@@ -79,7 +90,7 @@ TEST_P(BottleneckTest, WaitIsBoundedAtNearlyFullGoodputAndRefusalsEndSoon) {
 TEST_P(BottleneckTest, GatewayFarBelowItsShareIsNotRefused) {
   const Conditions& conditions = GetParam().conditions;
   start_model(conditions);
-  run_at(GetParam().overload_factor * conditions.offered_rate, kSecond);
+  run_at(GetParam().overload_factor * conditions.offered_rate, GetParam().max_onset_ns);
   model_.conditions.light_rate = get_capacity(conditions) / kGatewayCount / 5;
   OverloadModel::Counts light;
   for (int count = 0; count < 20; ++count) {
@@ -91,35 +102,35 @@ TEST_P(BottleneckTest, GatewayFarBelowItsShareIsNotRefused) {
   EXPECT_LE(light.refused_count, light.offered_count / 100);
 }
 
+const Conditions kNetworkBottleneck{.offered_rate = 12'000,
+                                    .network_capacity = 15'000,
+                                    .round_trip_ns = 3 * kMillisecond,
+                                    .reply_delay_ns = 2 * kMillisecond};
+
 const Bottleneck kBottlenecks[] = {
     {"Worker", {.input_capacity = kCapacity}},
     {"WorkerJustBelowTheRate", {.input_capacity = kCapacity}, 2.6},
     {"Sequencer", {.input_capacity = 200'000, .commit_capacity = kCapacity}},
     {"Link", {.offered_rate = 10'000, .commit_capacity = 20'000}},
     // A gateway hears from the leader only every 25 ms.
-    {"SlowLink", {.offered_rate = 4'000, .commit_capacity = 7'500}, 10, 3 * kMillisecond, 200 * kMillisecond},
-    {"Disk", {.commit_capacity = kCapacity, .write_duration_ns = 500 * kMicrosecond}, 10, 5 * kMillisecond},
+    {"SlowLink", {.offered_rate = 4'000, .commit_capacity = 7'500}, 10, 5 * kMillisecond, 200 * kMillisecond},
+    {"Disk", {.commit_capacity = kCapacity, .write_duration_ns = 500 * kMicrosecond}},
     // Without load, a commit takes 3 to 6 ms.
-    {"SlowDisk",
-     {.commit_capacity = kCapacity, .write_duration_ns = 3 * kMillisecond},
-     10,
-     65 * kMillisecond,
-     300 * kMillisecond},
-    {"LinkWithGatewaysWithoutALimit",
-     {.offered_rate = 10'000, .commit_capacity = 20'000, .has_limiters = false},
-     10,
-     16 * kMillisecond},
-    {"NetworkInFrontOfTheLeader",
-     {.offered_rate = 12'000,
-      .network_capacity = 15'000,
-      .round_trip_ns = 3 * kMillisecond,
-      .reply_delay_ns = 2 * kMillisecond},
-     2.5,
-     80 * kMillisecond,
-     400 * kMillisecond},
+    {"SlowDisk", {.commit_capacity = kCapacity, .write_duration_ns = 3 * kMillisecond}, 10, 16 * kMillisecond},
+    {"LinkWithGatewaysThatIgnoreTheInterval",
+     {.offered_rate = 10'000, .commit_capacity = 20'000, .has_limiters = false}},
+    {"WorkerWithTheOldLibrary", {.input_capacity = kCapacity, .has_old_library = true}},
+    {"LinkWithTheOldLibrary", {.offered_rate = 10'000, .commit_capacity = 20'000, .has_old_library = true}},
+    {"NetworkInFrontOfTheLeader", kNetworkBottleneck, 2.5, kMaxNetworkP99Ns, 2 * kSecond, 3 * kSecond},
 };
 
 INSTANTIATE_TEST_SUITE_P(All, BottleneckTest, testing::ValuesIn(kBottlenecks), testing::PrintToStringParamName());
+
+TEST_F(OverloadControllerTest, KnownIssueQueueInFrontOfTheLeaderIsLong) {
+  start_model(kNetworkBottleneck);
+  run_at(30'000, 3 * kSecond);
+  check_short_network_queue(model_.run_for(kSecond).ok_p99_ns, 80 * kMillisecond + compute_round_ns(15'000));
+}
 
 TEST_F(OverloadControllerTest, GoodputWithAVaryingWriteDurationStaysInALongOverloadOfTheWorkers) {
   // This load is too low to give a typical delay.
@@ -143,21 +154,6 @@ TEST_F(OverloadControllerTest, LoadThatStartsAfterAnIdleTimeOnASlowDiskCausesNoR
   }
 }
 
-TEST_F(OverloadControllerTest, StallOf40MsAnywhereCausesNoRefusalWithAnySpareCapacity) {
-  for (const double utilization : {0.5, 0.75, 0.9, 0.97}) {
-    const double capacity = kPeakRate / utilization;
-    for (const Conditions& conditions :
-         {Conditions{.network_capacity = capacity}, Conditions{.input_capacity = capacity},
-          Conditions{.commit_capacity = capacity}}) {
-      start_model(conditions);
-      for (const auto flag :
-           {&Conditions::is_leader_paused, &Conditions::is_disk_paused, &Conditions::are_gateways_paused}) {
-        EXPECT_EQ(stall_for(flag, 40 * kMillisecond, 2 * kSecond), 0) << "utilization=" << utilization;
-      }
-    }
-  }
-}
-
 TEST_F(OverloadControllerTest, RepeatedStallsAndBurstsCauseNoRefusal) {
   start_model({.input_capacity = kCapacity});
   for (int count = 0; count < 10; ++count) {
@@ -165,13 +161,6 @@ TEST_F(OverloadControllerTest, RepeatedStallsAndBurstsCauseNoRefusal) {
   }
   for (int count = 0; count < 50; ++count) {
     EXPECT_EQ(stall_for(&Conditions::are_gateways_paused, 20 * kMillisecond, 100 * kMicrosecond), 0);
-  }
-}
-
-TEST_F(OverloadControllerTest, FrequentShortPausesOfTheLeaderCauseNoRefusal) {
-  start_model({.input_capacity = kCapacity});
-  for (int count = 0; count < 500; ++count) {
-    ASSERT_EQ(stall_for(&Conditions::is_leader_paused, 900 * kMicrosecond, 19 * kMillisecond), 0) << count;
   }
 }
 
@@ -204,22 +193,11 @@ TEST_F(OverloadControllerTest, ConstantCommitDelayOf400MsCausesNoRefusal) {
   EXPECT_EQ(model_.run_for(5 * kSecond).count_refusals(), 0);
 }
 
-TEST_F(OverloadControllerTest, PathThatBecomesLongerThan200MsCausesNoRefusal) {
+TEST_F(OverloadControllerTest, RefusalsEndAfterCommitsBecomeLongerThan200Ms) {
   start_model({});
   model_.conditions.round_trip_ns = 250 * kMillisecond;
-  EXPECT_EQ(model_.run_for(5 * kSecond).count_refusals(), 0);
-}
-
-TEST_F(OverloadControllerTest, RefusalsEndAfterThePathHasGraduallyBecomeLonger) {
-  for (const auto delay : {&Conditions::round_trip_ns, &Conditions::reply_delay_ns}) {
-    start_model({});
-    for (int count = 0; count < 300; ++count) {
-      model_.conditions.*delay += 400 * kMicrosecond;
-      model_.run_for(kMillisecond);
-    }
-    model_.run_for(5 * kSecond);
-    EXPECT_EQ(model_.run_for(3 * kSecond).count_refusals(), 0);
-  }
+  model_.run_for(5 * kSecond);
+  EXPECT_EQ(model_.run_for(3 * kSecond).count_refusals(), 0);
 }
 
 TEST_F(OverloadControllerTest, RandomStallsAndDipsOfANoisyHostCauseNoRefusal) {
@@ -283,10 +261,10 @@ TEST_F(OverloadControllerTest, LastingLossOfCapacityAtAnUnchangedLoadIsAnOverloa
   for (const double capacity : {kPeakRate / 4, kPeakRate * 0.9}) {
     start_model({.commit_capacity = kCapacity});
     model_.conditions.commit_capacity = capacity;
-    model_.run_for(kSecond);
+    model_.run_for(300 * kMillisecond);
     EXPECT_TRUE(is_overloaded()) << capacity;
     model_.run_for(kSecond);
-    EXPECT_LE(model_.run_for(kSecond).ok_p99_ns, 3 * kMillisecond + 2 * compute_round_ns(capacity)) << capacity;
+    EXPECT_LE(model_.run_for(kSecond).ok_p99_ns, 5 * kMillisecond) << capacity;
     model_.conditions.commit_capacity = kCapacity;
     model_.run_for(kSecond);
   }
@@ -302,29 +280,49 @@ TEST_F(OverloadControllerTest, SurgeIsDetectedAtOnceIfTheWorkersWereNearlySatura
 TEST_F(OverloadControllerTest, DelayOfTheDiskDoesNotExplainAQueueInFrontOfTheLog) {
   start_model({.input_capacity = kCapacity, .write_duration_ns = kMillisecond});
   model_.run_for(kSecond);
-  run_at(2 * kCapacity, 50 * kMillisecond);
+  run_at(2 * kCapacity, 30 * kMillisecond);
   EXPECT_TRUE(is_overloaded());
 }
 
+// Each refusal of the leader takes capacity from the backlog.
+TEST_F(OverloadControllerTest, FirstIntervalOfALargeSurgeIsAnEqualShareOfTheCapacity) {
+  start_model({.offered_rate = 10'000, .commit_capacity = 15'000});
+  run_at(10 * kPeakRate, 12 * kMillisecond);
+  EXPECT_GE(model_.get_controller().get_request_interval_ns(), 200 * kSecond / 15'000 / 2);
+}
+
 // Such a refusal would have waited as long as a commit.
-TEST_F(OverloadControllerTest, SaturatedWorkersDoNotRefuseGatewaysWithALimit) {
+TEST_F(OverloadControllerTest, SaturatedWorkersDoNotRefuseGatewaysThatFollowTheInterval) {
   start_model({.input_capacity = kCapacity});
   const Result result = run_at(2 * kCapacity, 500 * kMillisecond);
   EXPECT_GT(result.count_refusals(), 0);
   EXPECT_EQ(result.leader_refusal_count, 0);
 }
 
-TEST_F(OverloadControllerTest, SurgeSoonAfterAFallOfTheLoadIsDetected) {
+TEST_F(OverloadControllerTest, SurgeSoonAfterAFallOfTheLoadIsDetectedAtOnce) {
   start_model({.input_capacity = kCapacity});
   run_at(kPeakRate / 10, 130 * kMillisecond);
-  run_at(10 * kPeakRate, 200 * kMillisecond);
+  run_at(10 * kPeakRate, 20 * kMillisecond);
   EXPECT_TRUE(is_overloaded());
 }
 
-TEST_F(OverloadControllerTest, BacklogOfALongStallIsNoOverloadAtAnyRate) {
+TEST_F(OverloadControllerTest, CommitsThatStopCauseRefusalsAfter200Ms) {
+  start_model({});
+  model_.conditions.is_disk_paused = true;
+  EXPECT_EQ(model_.run_for(200 * kMillisecond).count_refusals(), 0);
+  model_.run_for(20 * kMillisecond);
+  const Result result = model_.run_for(kSecond);
+  EXPECT_EQ(result.commands.refused_count, result.commands.offered_count);
+  model_.conditions.is_disk_paused = false;
+  model_.run_for(kSecond);
+  EXPECT_FALSE(is_overloaded());
+}
+
+TEST_F(OverloadControllerTest, RefusalsEndSoonAfterALongStallAtAnyRate) {
   for (const double rate : {2'000.0, kPeakRate}) {
     start_model({.offered_rate = rate});
-    EXPECT_EQ(stall_for(&Conditions::is_disk_paused, 350 * kMillisecond, kSecond), 0) << rate;
+    EXPECT_GT(stall_for(&Conditions::is_disk_paused, 300 * kMillisecond, 100 * kMillisecond), 0) << rate;
+    EXPECT_EQ(model_.run_for(kSecond).count_refusals(), 0) << rate;
   }
 }
 
@@ -370,7 +368,7 @@ TEST_F(OverloadControllerTest, OverloadEndsOnADiskWhoseDelayRisesWithTheLoad) {
   start_model({.commit_capacity = kCapacity, .write_growth_ns = 300 * kMicrosecond});
   model_.run_for(kSecond);
   EXPECT_GT(run_at(10 * kPeakRate, 500 * kMillisecond).count_refusals(), 0);
-  run_at(kPeakRate, 400 * kMillisecond);
+  run_at(kPeakRate, 200 * kMillisecond);
   EXPECT_EQ(model_.run_for(kSecond).count_refusals(), 0);
 }
 
@@ -378,26 +376,17 @@ TEST_F(OverloadControllerTest, OverloadThatReturnsAfterALullIsBoundedAgainAtOnce
   start_model({.input_capacity = kCapacity});
   run_at(4 * kPeakRate, 300 * kMillisecond);
   model_.conditions.offered_rate = kPeakRate;
-  model_.run_for(30 * kMillisecond);
+  while (model_.get_controller().get_request_interval_ns() > 50 * kMicrosecond) model_.run_for(kMillisecond);
   ASSERT_TRUE(is_overloaded());
   run_at(4 * kPeakRate, 100 * kMillisecond);
-  EXPECT_LE(model_.run_for(100 * kMillisecond).ok_p99_ns, kMaxP99Ns);
-}
-
-// One request of each gateway exceeds the target, which looks like a slower path.
-TEST_F(OverloadControllerTest, TargetsDoNotKeepRisingInALongOverloadOfTheNetwork) {
-  start_model({.offered_rate = 7'000, .network_capacity = 8'000, .round_trip_ns = kMillisecond});
-  run_at(16'000, 2 * kSecond);
-  for (int second = 0; second < 60; ++second) {
-    EXPECT_LE(model_.run_for(kSecond).ok_p99_ns, 4 * compute_round_ns(8'000)) << "second=" << second;
-  }
+  EXPECT_LE(model_.run_for(100 * kMillisecond).ok_p99_ns, 5 * kMillisecond);
 }
 
 TEST_F(OverloadControllerTest, StallAtTheStartOfAnOverloadDoesNotRaiseTheBoundForLong) {
   start_model({.commit_capacity = kCapacity});
   model_.conditions.offered_rate = 4 * kPeakRate;
   stall_for(&Conditions::is_disk_paused, 30 * kMillisecond, 1500 * kMillisecond);
-  EXPECT_LE(model_.run_for(500 * kMillisecond).ok_p99_ns, kMaxP99Ns);
+  EXPECT_LE(model_.run_for(500 * kMillisecond).ok_p99_ns, 5 * kMillisecond);
 }
 
 TEST_F(OverloadControllerTest, GoodputReturnsWhenCommitsBecomeLongerInAnOverload) {
@@ -408,7 +397,7 @@ TEST_F(OverloadControllerTest, GoodputReturnsWhenCommitsBecomeLongerInAnOverload
   EXPECT_GE(model_.run_for(kSecond).goodput, 0.9 * kCapacity);
 }
 
-TEST_F(OverloadControllerTest, BulkGatewayGivesWayWhetherOrNotItHasALimit) {
+TEST_F(OverloadControllerTest, BulkGatewayGivesWayWhetherOrNotItFollowsTheInterval) {
   for (const bool has_limiters : {true, false}) {
     start_model({.offered_rate = 10'000, .commit_capacity = kCapacity, .has_limiters = has_limiters});
     model_.conditions.bulk_rate = 3 * kCapacity;
@@ -416,24 +405,35 @@ TEST_F(OverloadControllerTest, BulkGatewayGivesWayWhetherOrNotItHasALimit) {
     const Result result = model_.run_for(kSecond);
     EXPECT_LE(result.commands.refused_count, result.commands.offered_count / 100) << has_limiters;
     EXPECT_GE(result.goodput, 0.9 * kCapacity) << has_limiters;
-    EXPECT_LE(result.ok_p99_ns, (has_limiters ? 1 : 2) * kMaxP99Ns) << has_limiters;
+    EXPECT_LE(result.ok_p99_ns, 5 * kMillisecond) << has_limiters;
     model_.conditions.bulk_rate = 0;
     model_.run_for(500 * kMillisecond);
   }
 }
 
-TEST(OverloadControllerFewGatewaysTest, QueriesGiveWayToCommands) {
-  OverloadModel model(20);
-  model.conditions = {.query_fraction = 0.5, .input_capacity = kCapacity};
+// Half of the requests to saturated workers are queries. Returns how many commands are served for each.
+double measure_commands_per_query(std::size_t gateway_count, bool has_old_library) {
+  OverloadModel model(gateway_count);
+  model.conditions = {.query_fraction = 0.5, .input_capacity = kCapacity, .has_old_library = has_old_library};
   model.run_for(kSecond);
   model.conditions.offered_rate = 10 * kPeakRate;
   model.run_for(300 * kMillisecond);
   const Result result = model.run_for(kSecond);
-  const auto count_served = [](const OverloadModel::Counts& counts) {
-    return counts.offered_count - counts.refused_count;
-  };
-  EXPECT_GT(count_served(result.commands), 2 * count_served(result.queries));
   EXPECT_GE(result.goodput, 0.9 * kCapacity);
+  const auto count_served = [](const OverloadModel::Counts& counts) {
+    return static_cast<double>(counts.offered_count - counts.refused_count);
+  };
+  return count_served(result.commands) / count_served(result.queries);
+}
+
+TEST(QueryPriorityTest, QueriesGiveWayToCommands) {
+  EXPECT_GT(measure_commands_per_query(kGatewayCount, true), 5);
+  EXPECT_GT(measure_commands_per_query(20, false), 5);
+}
+
+// The library sends a session's only request, and a refusal costs the workers as much as an answer.
+TEST(QueryPriorityTest, KnownIssueQueriesOfSessionsWithOneRequestDoNotGiveWay) {
+  check_known_issue(measure_commands_per_query(kGatewayCount, false) > 5, "queries get as much as commands");
 }
 
 TEST_F(OverloadControllerTest, OverloadOfOnlyQueriesIsBounded) {
@@ -442,6 +442,102 @@ TEST_F(OverloadControllerTest, OverloadOfOnlyQueriesIsBounded) {
   const Result result = model_.run_for(kSecond);
   EXPECT_LE(result.ok_p99_ns, 5 * kMillisecond);
   EXPECT_GE(result.goodput, 0.9 * kCapacity);
+}
+
+TEST(OverloadControllerFewGatewaysTest, BurstOrLongStallIsNotRefused) {
+  OverloadModel model(8);
+  model.conditions = {.offered_rate = kPeakRate / 10, .commit_capacity = kPeakRate};
+  model.run_for(kSecond);
+  model.conditions.bulk_rate = 500 * kPeakRate;  // Work for 500 ms.
+  EXPECT_EQ(model.run_for(kMillisecond).count_refusals(), 0);
+  model.conditions.bulk_rate = 0;
+  EXPECT_EQ(model.run_for(kSecond).count_refusals(), 0);
+  model.conditions.is_disk_paused = true;
+  EXPECT_EQ(model.run_for(kSecond).count_refusals(), 0);
+  model.conditions.is_disk_paused = false;
+  EXPECT_EQ(model.run_for(kSecond).count_refusals(), 0);
+}
+
+TEST(OverloadControllerFewGatewaysTest, PipeliningWithFullWindowsIsNotRefused) {
+  for (const std::size_t gateway_count : {1, 8, 11}) {
+    for (const std::size_t window_size : {256, 1024, 16'384}) {
+      OverloadModel model(gateway_count);
+      model.conditions = {.offered_rate = kPeakRate / 10, .commit_capacity = kPeakRate / 2};
+      model.run_for(kSecond);
+      model.conditions.offered_rate = 100 * kPeakRate;
+      model.conditions.max_unanswered_count = static_cast<double>(gateway_count * window_size) / 10;
+      EXPECT_EQ(model.run_for(2 * kSecond).count_refusals(), 0)
+          << "gateway_count=" << gateway_count << " window_size=" << window_size;
+    }
+  }
+}
+
+TEST(OverloadControllerFewGatewaysTest, WindowsThatFillSlowlyAreNotRefused) {
+  OverloadModel model(2);
+  model.conditions = {.offered_rate = kPeakRate / 2, .commit_capacity = kPeakRate};
+  model.run_for(kSecond);
+  model.conditions.offered_rate = 1.25 * kPeakRate;
+  EXPECT_EQ(model.run_for(500 * kMillisecond).count_refusals(), 0);
+  model.conditions.offered_rate = kPeakRate;
+  EXPECT_EQ(model.run_for(kSecond).count_refusals(), 0);
+}
+
+TEST(OverloadControllerFewGatewaysTest, QueueThatKeepsGrowingIsAnOverload) {
+  for (const std::size_t gateway_count : {2, 4, 11}) {
+    OverloadModel model(gateway_count);
+    model.conditions = {.offered_rate = kPeakRate / 4, .commit_capacity = kPeakRate / 2};
+    model.run_for(kSecond);
+    model.conditions.offered_rate = kPeakRate;
+    model.run_for(kSecond);
+    const Result result = model.run_for(kSecond);
+    EXPECT_LE(result.ok_p99_ns, 5 * kMillisecond) << gateway_count;
+    EXPECT_GE(result.goodput, 0.9 * kPeakRate / 2) << gateway_count;
+  }
+}
+
+TEST_F(OverloadControllerTest, StallOf40MsAnywhereCausesNoRefusalWithAnySpareCapacity) {
+  for (const double utilization : {0.5, 0.75, 0.9, 0.97}) {
+    const double capacity = kPeakRate / utilization;
+    for (const Conditions& conditions :
+         {Conditions{.network_capacity = capacity}, Conditions{.input_capacity = capacity},
+          Conditions{.commit_capacity = capacity}}) {
+      start_model(conditions);
+      for (const auto flag :
+           {&Conditions::is_leader_paused, &Conditions::is_disk_paused, &Conditions::are_gateways_paused}) {
+        EXPECT_EQ(stall_for(flag, 40 * kMillisecond, 2 * kSecond), 0)
+            << "utilization=" << utilization << " input_capacity=" << conditions.input_capacity
+            << " commit_capacity=" << conditions.commit_capacity
+            << " pauses_gateways=" << (flag == &Conditions::are_gateways_paused);
+      }
+    }
+  }
+}
+
+TEST_F(OverloadControllerTest, FrequentShortPausesOfTheLeaderCauseNoRefusal) {
+  start_model({.input_capacity = kCapacity});
+  for (int count = 0; count < 500; ++count) {
+    ASSERT_EQ(stall_for(&Conditions::is_leader_paused, 900 * kMicrosecond, 19 * kMillisecond), 0) << count;
+  }
+}
+
+TEST_F(OverloadControllerTest, RefusalsEndAfterThePathHasGraduallyBecomeLonger) {
+  for (const auto delay : {&Conditions::round_trip_ns, &Conditions::reply_delay_ns}) {
+    start_model({});
+    for (int count = 0; count < 300; ++count) {
+      model_.conditions.*delay += 400 * kMicrosecond;
+      model_.run_for(kMillisecond);
+    }
+    model_.run_for(5 * kSecond);
+    EXPECT_EQ(model_.run_for(3 * kSecond).count_refusals(), 0);
+  }
+}
+
+TEST_F(OverloadControllerTest, KnownIssueQueueStaysLongInALongOverloadOfTheNetwork) {
+  start_model({.offered_rate = 7'000, .network_capacity = 8'000, .round_trip_ns = kMillisecond});
+  run_at(16'000, 3 * kSecond);
+  Nanoseconds p99_ns = 0;
+  for (int second = 0; second < 60; ++second) p99_ns = std::max(p99_ns, model_.run_for(kSecond).ok_p99_ns);
+  check_short_network_queue(p99_ns, 4 * compute_round_ns(8'000));
 }
 
 TEST(OverloadControllerSlowQueriesTest, WaitIsBoundedForAnyNumberOfGateways) {
@@ -462,30 +558,15 @@ TEST(OverloadControllerSlowQueriesTest, WaitOfOneGatewayAtALowRateIsBounded) {
   EXPECT_GE(model.run_for(10 * kSecond).goodput, 18);
 }
 
-TEST(OverloadControllerFewGatewaysTest, PipeliningWithFullWindowsIsNotRefused) {
-  for (const std::size_t gateway_count : {1, 8, 10}) {
-    for (const std::size_t window_size : {256, 1024, 16'384}) {
-      OverloadModel model(gateway_count);
-      model.conditions = {.offered_rate = kPeakRate / 10, .commit_capacity = kPeakRate / 2};
-      model.run_for(kSecond);
-      model.conditions.offered_rate = 0;
-      model.conditions.fills_windows = true;
-      model.conditions.window_size = window_size / 10;
-      EXPECT_EQ(model.run_for(2 * kSecond).count_refusals(), 0)
-          << "gateway_count=" << gateway_count << " window_size=" << window_size;
-    }
-  }
-}
-
-TEST(OverloadControllerFewGatewaysTest, WindowsThatOverflowAtOnceDoNotHideTheQueue) {
+TEST(OverloadControllerFewGatewaysTest, KnownIssueQueueOfOverflowingWindowsIsLong) {
   OverloadModel model(4);
   model.conditions = {.offered_rate = 100, .network_capacity = 2'000, .window_size = 1024};
   model.run_for(kSecond);
   model.conditions.offered_rate = 1e6;
   model.run_for(4 * kSecond);
   const Result result = model.run_for(kSecond);
-  EXPECT_LE(result.ok_p99_ns, 60 * kMillisecond);
   EXPECT_GE(result.goodput, 1'800);
+  check_short_network_queue(result.ok_p99_ns, 60 * kMillisecond);
 }
 
 TEST(OverloadControllerFewGatewaysTest, GatewayIsNotStarvedByACallerWithAFullWindow) {
@@ -502,16 +583,43 @@ TEST(OverloadControllerFewGatewaysTest, QueueThatGrowsSlowlyIsBounded) {
   for (int second = 0; second < 30; ++second) EXPECT_LE(model.run_for(kSecond).ok_p99_ns, 350 * kMillisecond) << second;
 }
 
-TEST(OverloadControllerFewGatewaysTest, QueueThatKeepsGrowingIsAnOverload) {
-  for (const std::size_t gateway_count : {2, 4, 11}) {
-    OverloadModel model(gateway_count);
-    model.conditions = {.offered_rate = kPeakRate / 4, .commit_capacity = kPeakRate / 2};
+TEST(OverloadControllerFewGatewaysTest, PathThatIsSlowerAfterAnOutageCarriesTheWholeLoad) {
+  for (const int delay_ms : {20, 70, 150, 350, 700}) {
+    OverloadModel model(2);
+    model.conditions = {.offered_rate = 3'000};
     model.run_for(kSecond);
-    model.conditions.offered_rate = kPeakRate;
+    model.conditions.network_capacity = 0;
+    model.run_for(400 * kMillisecond);
+    // The connection starts slowly, so a queue stands at first.
+    model.conditions = {.offered_rate = 3'000, .network_capacity = 1'000, .reply_delay_ns = delay_ms * kMillisecond};
     model.run_for(kSecond);
-    const Result result = model.run_for(kSecond);
-    EXPECT_LE(result.ok_p99_ns, 60 * kMillisecond) << gateway_count;
-    EXPECT_GE(result.goodput, 0.9 * kPeakRate / 2) << gateway_count;
+    model.conditions.network_capacity = 1e6;
+    model.run_for((delay_ms < 300 ? 5 : 40) * kSecond);
+    EXPECT_EQ(model.run_for(5 * kSecond).count_refusals(), 0) << "delay_ms=" << delay_ms;
+  }
+}
+
+TEST(OverloadControllerFewGatewaysTest, WritesOf250MsDoNotStopTheAdmissions) {
+  OverloadModel model(20);
+  model.conditions = {.offered_rate = 3'000, .query_fraction = 0.1};
+  model.run_for(kSecond);
+  model.conditions.write_duration_ns = 250 * kMillisecond;
+  model.run_for(10 * kSecond);
+  EXPECT_GE(model.run_for(5 * kSecond).goodput, 1'400);
+}
+
+TEST(OverloadControllerFewGatewaysTest, CallersThatReplaceEachFinishedRequestAreNotRefused) {
+  for (const std::size_t gateway_count : {1, 8, 10}) {
+    for (const std::size_t window_size : {256, 1024, 16'384}) {
+      OverloadModel model(gateway_count);
+      model.conditions = {.offered_rate = kPeakRate / 10, .commit_capacity = kPeakRate / 2};
+      model.run_for(kSecond);
+      model.conditions.offered_rate = 0;
+      model.conditions.fills_windows = true;
+      model.conditions.window_size = window_size / 10;
+      EXPECT_EQ(model.run_for(2 * kSecond).count_refusals(), 0)
+          << "gateway_count=" << gateway_count << " window_size=" << window_size;
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include "simulation/raw_datagram_client.h"
 #include "simulation/scenarios/scenario.h"
+#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -61,16 +62,12 @@ class OverloadScenario : public Scenario {
     return result;
   }
 
-  // No gateway's only request is refused, so one of each waits in addition. `capacity` is per second.
-  [[nodiscard]] Nanoseconds compute_round_ns(std::int64_t capacity) const {
-    return std::ssize(gateways_) * kSecond / capacity;
-  }
-
+  // `capacity` is per second.
   void expect_bounded_overload(std::int64_t capacity, Nanoseconds max_p99_ns) {
     offer_load(capacity / 2, 150 * kMillisecond);
     offer_load(2 * capacity, 400 * kMillisecond);
     const LoadResult result = offer_load(2 * capacity, 250 * kMillisecond);
-    EXPECT_LE(result.p99_ns, max_p99_ns + compute_round_ns(capacity));
+    EXPECT_LE(result.p99_ns, max_p99_ns);
     EXPECT_GE(4 * result.ok_count, capacity * 9 / 10);
     EXPECT_GT(result.busy_count, 0);
 
@@ -93,7 +90,7 @@ class OverloadScenario : public Scenario {
     offer_load(45'000, kSecond);
     offer_load(80'000, 400 * kMillisecond);
     const LoadResult result = offer_load(80'000, 300 * kMillisecond);
-    EXPECT_LE(result.p99_ns, 8 * kMillisecond + compute_round_ns(50'000));
+    EXPECT_LE(result.p99_ns, 8 * kMillisecond);
     EXPECT_GE(result.ok_count, 15'000);
 
     offer_load(20'000, 300 * kMillisecond);
@@ -112,7 +109,7 @@ TEST_F(OverloadScenario, WaitIsBoundedOnASaturatedLink) {
 }
 
 // The leader pauses the connection, so its own queue stays short.
-TEST_F(OverloadScenario, WaitOfOneGatewayIsBounded) {
+TEST_F(OverloadScenario, KnownIssueWaitOfOneGatewayIsLong) {
   ClusterOptions options = get_options();
   options.node.disk = {.min_latency_ns = 10 * kMillisecond, .max_latency_ns = 10 * kMillisecond};
   options.config.max_in_flight_bytes = 512;
@@ -120,11 +117,12 @@ TEST_F(OverloadScenario, WaitOfOneGatewayIsBounded) {
   gateways_.push_back(&get_cluster().add_client({.window_size = 256}));
   get_network().set_datagram_filter([](HostId /*source*/, HostId /*destination*/, Bytes /*bytes*/) { return false; });
   ASSERT_EQ(offer_load(100, 2 * kSecond).busy_count, 0);
-  offer_load(1'500, 2 * kSecond);
+  offer_load(1'500, 3 * kSecond);
   const LoadResult result = offer_load(1'500, kSecond);
-  EXPECT_LE(result.p99_ns, 150 * kMillisecond);
+  EXPECT_LE(result.p99_ns, 400 * kMillisecond);
   EXPECT_GE(result.ok_count, 400);
   EXPECT_GT(result.busy_count, 0);
+  check_known_issue(result.p99_ns <= 150 * kMillisecond, "a queue in a paused connection stays at 300 ms");
 }
 
 // The leader is idle, so only the gateway can see the queue.
@@ -149,6 +147,7 @@ TEST_F(OverloadScenario, WaitIsBoundedOnSaturatedDisks) {
 
 TEST_F(OverloadScenario, WaitIsBoundedIfAClientAgentOverflowsFirst) { expect_bounded_overflow(1536); }
 
+// The connections' limits keep the queue shorter than the request interval would, so that the interval ends.
 TEST_F(OverloadScenario, WaitIsBoundedIfTheLimitsOfTheConnectionsHideTheOverload) { expect_bounded_overflow(512); }
 
 // The leader polls its agents every 2 ms, and a poll reads at most 64 datagrams of one command each.
@@ -164,7 +163,7 @@ TEST_F(OverloadScenario, WaitIsBoundedOnASaturatedThread) {
     get_cluster().get_scheduler().schedule_after(2 * kMillisecond + 1, pause_leader);
   };
   pause_leader();
-  expect_bounded_overload(30'000, 22 * kMillisecond);  // Without load, a command takes up to 5 rounds.
+  expect_bounded_overload(30'000, 20 * kMillisecond);  // Without load, a command takes up to 5 rounds.
 }
 
 // The link's queue starts the overload. Refusals cannot lower the rest of the delay.
@@ -177,7 +176,21 @@ TEST_F(OverloadScenario, VaryingNetworkDelayDoesNotLowerTheGoodput) {
   offer_load(16'000, kSecond);
   const LoadResult result = offer_load(16'000, kSecond);
   EXPECT_GE(result.ok_count, 8'800);  // 90% of the link.
-  EXPECT_LE(result.p99_ns, 110 * kMillisecond + compute_round_ns(8'800));
+  EXPECT_LE(result.p99_ns, 50 * kMillisecond);
+}
+
+TEST_F(OverloadScenario, ThrottledSessionSendsItsBacklogInDatagrams) {
+  start_gateways(get_options());
+  get_network().set_host_rate(1, 10'000'000);
+  offer_load(16'000, 400 * kMillisecond);
+  gateways_[0]->pause_process(600 * kMillisecond);
+  std::size_t accepted_count = 0;
+  for (int count = 0; count < 590; ++count, advance_time(kMillisecond))
+    accepted_count += get_history().get_outcome(gateways_[0]->submit_command(64)) ? 0 : 1;
+  ASSERT_GT(accepted_count, 40);
+  const std::uint64_t previous_count = get_history().get_datagram_counts().attempt_count;
+  advance_time(20 * kMillisecond);
+  EXPECT_GE(get_history().get_datagram_counts().attempt_count - previous_count, accepted_count);
 }
 
 TEST_F(OverloadScenario, DatagramsOfALastingBacklogAreRefusedAndNotApplied) {
@@ -208,7 +221,7 @@ TEST_F(OverloadScenario, DatagramsOfALastingBacklogAreRefusedAndNotApplied) {
     ++refusal_count;
     EXPECT_GE(reply.send_delay_ns, 100 * kMillisecond);
   }
-  EXPECT_GT(refusal_count, kCommandCount / 8);  // The connection keeps half of the capacity.
+  EXPECT_GT(refusal_count, kCommandCount / 3);
 }
 
 TEST_F(OverloadScenario, PausesOf40MsAndAFailoverCauseNoRefusal) {

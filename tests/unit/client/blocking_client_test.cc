@@ -45,7 +45,7 @@ TEST_F(BlockingClientTest, TimeoutWithoutALeaderIsNotLeader) {
 }
 
 TEST_F(BlockingClientTest, OverloadedLeaderCausesNoRefusalByTheLibrary) {
-  get_replica(1).set_queue_target(kQueueTargetUnitNs);
+  get_replica(1).set_request_interval(kMaxRequestIntervalNs);
   for (int count = 0; count < 100; ++count) ASSERT_EQ(client_->execute_command(view_text("a")).status, Status::kOk);
 }
 

@@ -17,9 +17,9 @@ class ConcurrencyLimitTest : public ClientFixture {
     return refused_count;
   }
 
-  // The leader states a target of 2 ms, and then answers only every 20 ms.
+  // The leader states an interval of 20 ms, and then answers only every 20 ms.
   std::size_t count_refusals_in_overload() {
-    get_replica(1).set_queue_target(2 * kMillisecond);
+    get_replica(1).set_request_interval(20 * kMillisecond);
     std::size_t refused_count = count_refusals(1);
     for (int count = 0; count < 10; ++count) {
       get_replica(1).set_paused(true);
@@ -40,9 +40,9 @@ class ConcurrencyLimitTest : public ClientFixture {
 
 TEST_F(ConcurrencyLimitTest, RequestsAboveTheLimitAreRefusedWithoutASendUntilTheOverloadEnds) {
   open_ready_session();
-  EXPECT_GE(count_refusals_in_overload(), 120);
+  EXPECT_GE(count_refusals_in_overload(), 140);
   EXPECT_GE(accepted_count_, 10);
-  get_replica(1).set_queue_target(0);
+  get_replica(1).set_request_interval(0);
   EXPECT_EQ(count_refusals(100), 0);
   EXPECT_EQ(get_commands(1).size(), accepted_count_);
 }

@@ -116,7 +116,7 @@ void ScriptedReplica::answer_as_leader(ClientConnection& client, const RequestHe
                           .append_delay_ns = 2,
                           .commit_delay_ns = 3,
                           .send_delay_ns = 4,
-                          .queue_target = queue_target_};
+                          .request_interval = request_interval_};
   send_reply(client.connection, request, reply, payload.first(std::min(payload.size(), kMaxResultBytes)));
 }
 

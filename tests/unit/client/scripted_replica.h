@@ -12,7 +12,7 @@
 #include "base/units.h"
 #include "io/frame_connection.h"
 #include "protocol/admin_messages.h"
-#include "protocol/queue_monitor.h"
+#include "protocol/request_interval.h"
 
 namespace flatlog {
 
@@ -50,7 +50,7 @@ class ScriptedReplica {
   // For the later notices.
   void set_revocations(std::vector<CertificateStamp> revocations) { revocations_ = std::move(revocations); }
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
-  void set_queue_target(Nanoseconds target_ns) { queue_target_ = encode_queue_target(target_ns); }
+  void set_request_interval(Nanoseconds interval_ns) { request_interval_ = encode_request_interval(interval_ns); }
   void set_closes_new_connections(bool closes) { closes_new_connections_ = closes; }
   void script_reply(RequestType type, const ScriptedReply& reply) { scripts_[type].push_back(reply); }
   void close_watches() {
@@ -87,7 +87,7 @@ class ScriptedReplica {
   std::uint64_t accepted_count_ = 0;
   LeaderNotice notice_;
   std::vector<CertificateStamp> revocations_;
-  std::uint16_t queue_target_ = 0;
+  std::uint16_t request_interval_ = 0;
   bool is_paused_ = false;
   bool closes_new_connections_ = false;
   std::map<RequestType, std::deque<ScriptedReply>> scripts_;

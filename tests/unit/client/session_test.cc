@@ -168,6 +168,33 @@ TEST_F(ClientSessionTest, SubmitSendsAtOnceAfterAnOverloadRefusal) {
   EXPECT_EQ(get_commands(1).size() - previous_count, 3);
 }
 
+TEST_F(ClientSessionTest, RequestsAboveTheLeadersIntervalAreRefusedWithoutASend) {
+  open_ready_session();
+  // The replies wait, because a session without unfinished requests is never refused.
+  const auto count_accepted_in_100_ms = [this] {
+    submit_command("gets the interval");
+    collect_completions(kMillisecond);
+    const std::size_t previous_count = get_commands(1).size();
+    get_replica(1).set_paused(true);
+    std::size_t accepted_count = 0;
+    for (int count = 0; count < 100; ++count) {
+      const SubmitResult result = loop_->submit_command(session_, view_text("command"));
+      EXPECT_EQ(result.reason, result.is_accepted() ? Reason::kNone : Reason::kQueueFull);
+      accepted_count += result.is_accepted() ? 1 : 0;
+      collect_completions(kMillisecond);
+    }
+    get_replica(1).set_paused(false);
+    get_replica(1).serve_requests();
+    collect_completions(5 * kMillisecond);
+    EXPECT_EQ(get_commands(1).size() - previous_count, accepted_count);
+    return accepted_count;
+  };
+  get_replica(1).set_request_interval(10 * kMillisecond);
+  EXPECT_THAT(count_accepted_in_100_ms(), testing::AllOf(testing::Ge(9), testing::Le(14)));
+  get_replica(1).set_request_interval(0);
+  EXPECT_EQ(count_accepted_in_100_ms(), 100);
+}
+
 TEST_F(ClientSessionTest, BusyAfterAnUnknownOutcomeIsRetried) {
   open_ready_session();
   script_command(1, {.status = Status::kOutcomeUnknown, .is_applied = true});

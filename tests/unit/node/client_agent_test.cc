@@ -6,6 +6,8 @@
 
 #include <deque>
 
+#include "node/sequencer/overload_controller.h"
+#include "support/known_issue.h"
 #include "support/simulated_clock.h"
 #include "support/simulated_network.h"
 #include "support/storage_harness.h"
@@ -33,8 +35,8 @@ class ClientAgentTest : public testing::Test {
     const ReplicaView view{config_, 1, published_, tasks_, *harness_.ring, *harness_.storage, server_, clock_};
     for (std::uint32_t index = 0; index < 2; ++index) {
       agents_.emplace_back(
-          view, ClientAgent::SharedParts{status_, connections_, admitted_count_, active_count_, queue_target_}, limits,
-          index, arena_);
+          view, ClientAgent::SharedParts{status_, connections_, admitted_count_, active_count_, request_interval_},
+          limits, index, arena_);
     }
     server_.start_listening();
     connection_ = dial_connection();
@@ -106,6 +108,7 @@ class ClientAgentTest : public testing::Test {
       }
       last_wait_ns_ = clock_.get_monotonic_ns() - record.wait_start_ns;
       max_wait_ns_ = std::max(max_wait_ns_, last_wait_ns_);
+      if (observe_request_) observe_request_(record);
     }
     return sequences;
   }
@@ -123,6 +126,7 @@ class ClientAgentTest : public testing::Test {
     return requester.sequence;
   }
 
+  std::function<void(const RequestRecord&)> observe_request_;
   Scheduler scheduler_;
   SimulatedClock clock_{scheduler_};
   SimulatedNetwork network_{scheduler_};
@@ -134,7 +138,7 @@ class ClientAgentTest : public testing::Test {
   EmptyStatusSource status_;
   std::atomic<std::size_t> admitted_count_ = 0;
   std::atomic<std::size_t> active_count_ = 0;
-  SharedQueueTarget queue_target_;
+  SharedRequestInterval request_interval_;
   StorageHarness harness_;
   Config config_;
   Arena arena_{kGibibyte};
@@ -168,15 +172,15 @@ TEST_F(SmallClientAgentTest, HasWorkOnlyWithInputOrRepliesOrAfterAnInterval) {
   EXPECT_TRUE(agent.has_work(now_ns));
 }
 
-TEST_F(SmallClientAgentTest, RepliesCarryTheQueueTarget) {
-  queue_target_.code = 1234;
+TEST_F(SmallClientAgentTest, RepliesCarryTheRequestInterval) {
+  request_interval_.code = 1234;
   connection_->write_bytes(view_bytes(make_request(1)));
   poll_agents({0});
   take_requests(0);
   queue_oldest_reply(Reason::kNone);
   poll_agents({0});
   ASSERT_EQ(read_input(*connection_).size_bytes, sizeof(ReplyHeader));
-  EXPECT_EQ(load_struct<ReplyHeader>(input_).queue_target, 1234);
+  EXPECT_EQ(load_struct<ReplyHeader>(input_).request_interval, 1234);
 }
 
 TEST_F(ClientAgentTest, PartialWriteIsContinuedWhileOtherConnectionsSaturateTheAgent) {
@@ -276,9 +280,32 @@ TEST_F(ClientAgentTest, BacklogInTheSocketsIsReportedAsItBuildsUp) {
   EXPECT_NEAR(run_query_load(connections, 100), 50 * kMillisecond, kMillisecond);
 }
 
+TEST_F(ClientAgentTest, KnownIssueLastingBacklogInTheSocketsIsRefusedLate) {
+  const std::vector<ConnectionPointer> connections = connect_to_second_agent(400);
+  OverloadController controller(arena_, 2 * kLimits.get_slot_count());
+  controller.restart(clock_.get_monotonic_ns(), 0, 0);
+  std::size_t refusal_count = 0;
+  observe_request_ = [&](const RequestRecord& record) {
+    const Nanoseconds now_ns = clock_.get_monotonic_ns();
+    const OverloadController::Request request{ConnectionTable::get_slot_index(record.connection_token),
+                                              now_ns - record.wait_start_ns, true};
+    controller.record_cycle(now_ns, 0, 0);
+    controller.record_request(request, now_ns);
+    refusal_count += controller.try_admit_request(request, 0, now_ns) ? 0 : 1;
+  };
+  run_query_load(std::span(connections).first(16), 1000);
+  EXPECT_EQ(refusal_count, 0);
+  run_query_load(connections, 120);
+  EXPECT_GT(controller.get_request_interval_ns(), 0);  // The library refuses from now on.
+  const bool has_refused = refusal_count > 0;
+  run_query_load(connections, 280);
+  EXPECT_GT(refusal_count, 0);
+  check_known_issue(has_refused, "clients without the library are not refused within 120 ms");
+}
+
 TEST_F(ClientAgentTest, ShortRoundOverAllConnectionsIsNoWaitInAnOverload) {
   const std::vector<ConnectionPointer> connections = connect_to_second_agent(20);
-  queue_target_.code = 1234;
+  request_interval_.code = 1234;
   const auto run_rounds = [&](Nanoseconds round_ns) {
     for (int count = 0; count < 10; ++count) {
       for (const ConnectionPointer& connection : connections) send_request(*connection, RequestType::kQuery);
