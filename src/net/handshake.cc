@@ -82,6 +82,7 @@ void complete_connection(LinuxConnection& connection, const NetworkState& state,
        .withheld_roles = subject ? subject->get_withheld_roles() : std::uint8_t{0},
        .certificate = subject ? subject->get_stamp() : CertificateStamp()});
   if (tls) connection.set_authority_id(get_remote_authority_id(tls->get_ssl()));
+  if (tls && state.options.node_id == 0) connection.set_local_certificate(get_local_certificate(tls->get_ssl()));
   // The other replicas see a learner's new certificate only in a new handshake.
   if (tls && channel == Channel::kPeer) connection.set_closing_flag(state.tls->find_promotion_flag(tls->get_ssl()));
 }

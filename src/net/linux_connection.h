@@ -68,12 +68,13 @@ class LinuxConnection final : public Connection, public ResourceAllocated {
   void set_tls(std::unique_ptr<TlsStream> tls) { tls_ = std::move(tls); }
   void set_info(const ConnectionInfo& info);
   void set_authority_id(AuthorityId authority_id) { authority_id_ = authority_id; }
+  void set_local_certificate(const LocalCertificate& certificate) { local_certificate_ = certificate; }
   // Reads report the connection as closed while `flag` is true. It may be null.
   void set_closing_flag(const std::atomic<bool>* flag) { closing_flag_ = flag; }
   // Call after the handshake, while the socket is in no epoll set.
   void finish_setup(RevocationFilter& revocations) {
     if (info_.channel == Channel::kPeer) move_to_top(socket_);
-    registration_ = revocations.register_socket(socket_.get(), info_.certificate, authority_id_);
+    registration_ = revocations.register_socket(socket_.get(), info_.certificate, authority_id_, local_certificate_);
   }
 
   LinuxConnection* next_in_queue = nullptr;
@@ -97,6 +98,7 @@ class LinuxConnection final : public Connection, public ResourceAllocated {
   const std::atomic<bool>* closing_flag_ = nullptr;
   ConnectionInfo info_;
   AuthorityId authority_id_ = 0;
+  LocalCertificate local_certificate_;
   RequestQueue<LinuxConnection>& release_queue_;
   std::atomic<std::size_t>& connection_count_;
   // One list node, which is spliced into the poller's list while TLS holds input. Splicing does not allocate.

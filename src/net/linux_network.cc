@@ -160,6 +160,7 @@ class LinuxNetwork final : public Network {
 
   void set_revocations(std::vector<CertificateStamp> revocations) override {
     state_.revocations.add_revocations(revocations);
+    if (CertificateExpiries* expiries = state_.options.certificate_expiries) expiries->apply_revocations(revocations);
   }
 
   void start_listening() override {

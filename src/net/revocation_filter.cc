@@ -2,11 +2,21 @@
 
 #include <sys/socket.h>
 
+#include <ctime>
+
 #include "base/check.h"
 #include "base/logging.h"
 #include "net/revocation_file.h"
 
 namespace flatlog {
+namespace {
+
+// A day before `status` and the alerts report a certificate.
+constexpr std::int64_t kMinRenewedValidityS = std::int64_t{31} * 24 * 60 * 60;
+// The reconnections after a renewal are spread over this many reloads.
+constexpr std::size_t kRenewalRoundCount = 16;
+
+}  // namespace
 
 void RevocationFilter::load_files(TlsContext& tls) {
   set_authorities(tls.list_authority_ids());
@@ -16,11 +26,24 @@ void RevocationFilter::load_files(TlsContext& tls) {
 void RevocationFilter::reload_files(TlsContext& tls) {
   tls.reload_changed_files();
   try {
+    shut_down_renewed_sockets(get_local_certificate(*tls.create_ssl()));
     load_files(tls);
     last_error_.clear();
   } catch (const Error& error) {
     if (std::exchange(last_error_, error.what()) != error.what())
       log_message(LogLevel::kError, "keeping the previous revocations: {}", error.what());
+  }
+}
+
+void RevocationFilter::shut_down_renewed_sockets(const LocalCertificate& loaded) {
+  const std::int64_t max_expiry_s = std::time(nullptr) + kMinRenewedValidityS;
+  const std::scoped_lock lock(mutex_);
+  std::size_t remaining_count = 1 + (sockets_.size() / kRenewalRoundCount);
+  for (Socket& socket : sockets_) {
+    if (!socket.local_certificate.is_renewed_by(loaded) || socket.local_certificate.expiry_s > max_expiry_s) continue;
+    shutdown(socket.descriptor, SHUT_RDWR);
+    socket.local_certificate = {};
+    if (--remaining_count == 0) return;
   }
 }
 
@@ -44,10 +67,11 @@ bool RevocationFilter::is_revoked(const CertificateStamp& certificate) const {
 }
 
 RevocationFilter::Registration RevocationFilter::register_socket(int socket, const CertificateStamp& certificate,
-                                                                 AuthorityId authority_id) {
+                                                                 AuthorityId authority_id,
+                                                                 const LocalCertificate& local_certificate) {
   if (certificate.name_hash == 0) return nullptr;
   const std::scoped_lock lock(mutex_);
-  const auto position = sockets_.insert(sockets_.end(), {socket, certificate, authority_id});
+  const auto position = sockets_.insert(sockets_.end(), {socket, certificate, authority_id, local_certificate});
   shut_down_if_revoked(*position);
   return {this, [this, position](const void* /*filter*/) {
             const std::scoped_lock removal_lock(mutex_);

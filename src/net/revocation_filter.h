@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/certificate_stamp.h"
+#include "tls/local_certificate.h"
 #include "tls/tls_context.h"
 
 namespace flatlog {
@@ -21,13 +22,16 @@ class RevocationFilter {
 
   // Adopts the CAs of `tls` and the revocation file beside them. Throws Error if that is damaged.
   void load_files(TlsContext& tls);
-  // Reloads the files of `tls`, and then does the same, but logs errors. Only one thread may call it.
+  // Reloads the files of `tls`, and then does the same, but logs errors. It also shuts down some of the sockets whose
+  // local certificate has been renewed and expires soon, which the nodes would keep reporting. Only one thread may call
+  // it.
   void reload_files(TlsContext& tls);
 
   void add_revocations(std::span<const CertificateStamp> revocations);
   [[nodiscard]] bool is_revoked(const CertificateStamp& certificate) const;
   // Shuts the socket down at once if `certificate` or its CA was revoked since its handshake.
-  [[nodiscard]] Registration register_socket(int socket, const CertificateStamp& certificate, AuthorityId authority_id);
+  [[nodiscard]] Registration register_socket(int socket, const CertificateStamp& certificate, AuthorityId authority_id,
+                                             const LocalCertificate& local_certificate = {});
   void shut_down_all_sockets();
 
  private:
@@ -35,10 +39,12 @@ class RevocationFilter {
     int descriptor = -1;
     CertificateStamp certificate;
     AuthorityId authority_id = 0;
+    LocalCertificate local_certificate;  // Only of a client's socket that has not been shut down for a renewal.
   };
 
   [[nodiscard]] bool find_revocation(const CertificateStamp& certificate) const;
   void shut_down_if_revoked(const Socket& socket) const;
+  void shut_down_renewed_sockets(const LocalCertificate& loaded);
   void set_authorities(std::set<AuthorityId> authority_ids);
 
   mutable std::mutex mutex_;

@@ -254,6 +254,7 @@ void Transport::run_handshake(ServiceConnection& connection, SslPointer ssl, Tls
 
 void Transport::add_revocations(std::span<const CertificateStamp> revocations) {
   revocation_filter_.add_revocations(revocations);
+  expiries_.apply_revocations(revocations);
 }
 
 void Transport::set_accepts_clients(bool accepts_clients) {

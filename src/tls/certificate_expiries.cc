@@ -16,16 +16,22 @@ void CertificateExpiries::set_local_expiries(std::int64_t node_expiry_s, std::in
   local_ = {.node_expiry_s = node_expiry_s, .authority_expiry_s = authority_expiry_s};
 }
 
-std::shared_ptr<const void> CertificateExpiries::record_client_expiry(const std::string& name, std::int64_t expiry_s) {
+std::shared_ptr<const void> CertificateExpiries::record_client_expiry(const std::string& name, std::int64_t expiry_s,
+                                                                      const CertificateStamp& stamp) {
   const std::scoped_lock lock(mutex_);
   std::weak_ptr<const void>& known_use = client_uses_[{expiry_s, name}];
   std::shared_ptr<const void> use = known_use.lock();
   if (use == nullptr) known_use = use = std::make_shared<std::byte>();
-  latest_uses_[name] = use;
+  latest_uses_[name] = {stamp, use};
   if (client_uses_.size() > kMaxClientCount) {
     latest_uses_.erase(client_uses_.extract(std::prev(client_uses_.end())).key().second);
   }
   return use;
+}
+
+void CertificateExpiries::apply_revocations(std::span<const CertificateStamp> revocations) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(latest_uses_, [&](const auto& use) { return is_revoked(revocations, use.second.first); });
 }
 
 CertificateStatus CertificateExpiries::get_status(std::int64_t now_s) {

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <string>
 
+#include "protocol/certificate_stamp.h"
 #include "protocol/host_status.h"
 
 namespace flatlog {
@@ -16,7 +17,10 @@ class CertificateExpiries {
   // For the certificates in use, which may be older than their files.
   void set_local_expiries(std::int64_t node_expiry_s, std::int64_t authority_expiry_s);
   // The certificate counts while the result exists, and until another one with that name is recorded.
-  std::shared_ptr<const void> record_client_expiry(const std::string& name, std::int64_t expiry_s);
+  std::shared_ptr<const void> record_client_expiry(const std::string& name, std::int64_t expiry_s,
+                                                   const CertificateStamp& stamp);
+  // A revoked certificate then counts only while its connections exist.
+  void apply_revocations(std::span<const CertificateStamp> revocations);
 
   // Forgets the client certificates that expired over a day before `now_s`.
   CertificateStatus get_status(std::int64_t now_s);
@@ -26,7 +30,7 @@ class CertificateExpiries {
   CertificateStatus local_;
   // By expiry and name.
   std::map<std::pair<std::int64_t, std::string>, std::weak_ptr<const void>> client_uses_;
-  std::map<std::string, std::shared_ptr<const void>> latest_uses_;
+  std::map<std::string, std::pair<CertificateStamp, std::shared_ptr<const void>>> latest_uses_;
 };
 
 }  // namespace flatlog

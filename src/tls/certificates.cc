@@ -347,6 +347,8 @@ bool has_voter_certificate(const std::filesystem::path& directory, ReplicaId id)
   return !subject.is_observer() && !subject.is_learner();
 }
 
+void check_authority(const std::filesystem::path& directory) { std::ignore = read_authority(directory); }
+
 std::vector<std::string> issue_certificate(const std::filesystem::path& directory, const CertificateRequest& request) {
   validate_name(request);
   const Authority authority = read_authority(directory);

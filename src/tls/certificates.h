@@ -88,6 +88,9 @@ struct CertificateRequest {
 // Returns whether `directory` has a certificate for node `id` with neither kObserverRoleName nor kLearnerRoleName.
 bool has_voter_certificate(const std::filesystem::path& directory, ReplicaId id);
 
+// Throws Error unless `directory` has a CA with which issue_certificate can sign.
+void check_authority(const std::filesystem::path& directory);
+
 // Writes <name>.pem and a new <name>.key with mode 0600, signed with ca.key in `directory`. Returns its roles.
 std::vector<std::string> issue_certificate(const std::filesystem::path& directory, const CertificateRequest& request);
 

@@ -11,16 +11,12 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/logging.h"
+#include "tls/local_certificate.h"
 #include "tls/openssl_cleanup.h"
 #include "tls/tls_handshake.h"
 
 namespace flatlog {
 namespace {
-
-std::int64_t get_expiry_s(const X509& certificate) {
-  std::tm time{};
-  return ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time) == 1 ? timegm(&time) : 0;
-}
 
 // Returns the earliest expiry of the certificates from `first_index` on.
 std::int64_t get_chain_expiry_s(const STACK_OF(X509) & chain, int first_index) {
@@ -127,7 +123,8 @@ void TlsContext::store_session(const SSL& ssl, ReplicaId recipient_id) {
 std::shared_ptr<const void> TlsContext::record_client_certificate(const SSL& ssl) const {
   if (expiries_ == nullptr) return nullptr;
   const X509& certificate = *SSL_get0_peer_certificate(&ssl);
-  std::string name = CertificateSubject(certificate).get_display_name();
+  const CertificateSubject subject(certificate);
+  std::string name = subject.get_display_name();
   std::ranges::replace_if(name, [](char character) { return character < ' ' || character > '~'; }, '?');
   std::int64_t expiry_s = get_expiry_s(certificate);
   // A resumed session has no verified chain. An intermediate that has already expired was not part of it.
@@ -136,7 +133,7 @@ std::shared_ptr<const void> TlsContext::record_client_certificate(const SSL& ssl
     const std::int64_t intermediate_expiry_s = get_expiry_s(*sk_X509_value(intermediates, index));
     if (intermediate_expiry_s > std::time(nullptr)) expiry_s = std::min(expiry_s, intermediate_expiry_s);
   }
-  return expiries_->record_client_expiry(name, expiry_s);
+  return expiries_->record_client_expiry(name, expiry_s, subject.get_stamp());
 }
 
 const std::atomic<bool>* TlsContext::find_promotion_flag(const SSL& ssl) const {

@@ -128,6 +128,35 @@ TEST_F(TlsTest, RenewalHidesNoCertificateThatIsStillInUse) {
   EXPECT_TRUE(wait_until([&] { return !expires_within_a_week(); }));
 }
 
+TEST_F(TlsTest, ExpiryOfARevokedCertificateIsForgotten) {
+  static CertificateExpiries expiries;  // It must outlive the server.
+  server_options_.certificate_expiries = &expiries;
+  start_server();
+  const CertificateStamp stamp = connect_pair(add_network(make_dialer_options()))[1]->get_info().certificate;
+  const auto is_reported = [] { return expiries.get_status(std::time(nullptr)).client_expiry_s != 0; };
+  EXPECT_TRUE(is_reported());
+  server_->set_revocations({stamp});
+  EXPECT_TRUE(wait_until(std::not_fn(is_reported)));
+}
+
+TEST_F(TlsTest, ClientReplacesOnlyTheConnectionsOfARenewedCertificateThatExpiresSoon) {
+  start_server();
+  const auto issue = [&](const char* name, int days) { return issue_files({kClusterId, Role::kClient, name, days}); };
+  const auto lasting_pair = connect_pair(add_network(make_options(issue("lasting", 100))));
+  const auto unrenewed_pair = connect_pair(add_network(make_options(issue("unrenewed", 2))));
+  const auto expiring_pair = connect_pair(add_network(make_options(issue("expiring", 2))));
+  const auto is_closed = [](const ConnectionPointer& connection) {
+    std::array<std::byte, 1> buffer{};
+    return connection->read_bytes(buffer).is_closed;
+  };
+  static_cast<void>(issue("lasting", 825));
+  EXPECT_TRUE(wait_until([] { return count_log_lines("reloaded TLS certificate") > 0; }));
+  static_cast<void>(issue("expiring", 825));
+  EXPECT_TRUE(wait_until([&] { return is_closed(expiring_pair[1]); }));
+  EXPECT_FALSE(is_closed(lasting_pair[1]));
+  EXPECT_FALSE(is_closed(unrenewed_pair[1]));
+}
+
 TEST_F(TlsTest, ExpiryIsReportedForAClientWithANodesPrefixAndNotForANode) {
   static CertificateExpiries expiries;  // It must outlive the server.
   server_options_.certificate_expiries = &expiries;
