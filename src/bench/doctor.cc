@@ -11,6 +11,7 @@
 #include "bench/temporary_directory.h"
 #include "bench/text_report.h"
 #include "net/linux_network.h"
+#include "os/private_directory.h"
 
 namespace flatlog::bench {
 namespace {
@@ -54,7 +55,8 @@ Json add_percentiles(const Json& left, const Json& right) {
 
 Json run_doctor(const DoctorOptions& options) {
   reserve_descriptors((2 * options.connection_count) + kSpareDescriptorCount);
-  const TemporaryDirectory directory(options.directory);
+  // A directory that root creates here would be one that the node cannot write.
+  const TemporaryDirectory directory(find_existing_ancestor(options.directory));
   const HostSettings settings = read_host_settings(directory.get_path());
   CpuList cpus = select_probe_cpus(settings.cpus);
   const ProbeOptions probe = make_probe_options(options, cpus);
@@ -103,7 +105,7 @@ std::string format_doctor_report(const Json& report) {
       format_number(expected.at("p50")), format_number(expected.at("p9999")));
   for (const Json& setting : report.at("settings")) {
     const bool is_suitable = setting.at("ok");
-    text += fmt::format("  {:<8}{:<24}{}\n", is_suitable ? "ok" : "change", setting.at("name").get<std::string>(),
+    text += fmt::format("  {:<8}{:<25} {}\n", is_suitable ? "ok" : "change", setting.at("name").get<std::string>(),
                         setting.at("value").get<std::string>());
     if (!is_suitable) text += fmt::format("{:10}{}\n", "", setting.at("advice").get<std::string>());
   }

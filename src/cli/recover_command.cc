@@ -98,7 +98,7 @@ std::vector<std::string> get_logged_settings(const ClusterSettings& logged, cons
 fs::path create_new_directory(const fs::path& directory) {
   const fs::path path = normalize_backup_path(fs::weakly_canonical(directory));
   check_volume_is_mounted(path);
-  fs::create_directories(path.parent_path());
+  create_directories_durably(path.parent_path());
   if (!fs::create_directory(path)) throw_directory_exists(directory);
   sync_directory_entries(path.parent_path());
   return path;

@@ -21,6 +21,22 @@ bool has_shared_entry(const std::filesystem::path& path) {
   });
 }
 
+std::filesystem::path normalize_path(const std::filesystem::path& path) {
+  return (std::filesystem::absolute(path) / "").parent_path();
+}
+
+void create_path(const std::filesystem::path& target, mode_t target_mode) {
+  std::filesystem::path prefix;
+  for (const std::filesystem::path& component : target) {
+    prefix /= component;
+    if (mkdir(prefix.c_str(), prefix == target ? target_mode : ACCESSPERMS) == 0) {
+      sync_directory_entries(prefix.parent_path());
+    } else if (errno != EEXIST) {
+      throw_system_error("cannot create directory {}", prefix.native());
+    }
+  }
+}
+
 }  // namespace
 
 FileDescriptor open_directory(const std::filesystem::path& path) {
@@ -33,18 +49,18 @@ void sync_directory_entries(const std::filesystem::path& path) {
   if (fsync(open_directory(path).get()) != 0) throw_system_error("cannot sync directory {}", path.native());
 }
 
+std::filesystem::path find_existing_ancestor(const std::filesystem::path& path) {
+  std::filesystem::path ancestor = std::filesystem::absolute(path);
+  while (access(ancestor.c_str(), F_OK) != 0 && errno == ENOENT) ancestor = ancestor.parent_path();
+  return ancestor;
+}
+
+void create_directories_durably(const std::filesystem::path& path) { create_path(normalize_path(path), ACCESSPERMS); }
+
 void create_private_directory(const std::filesystem::path& path) {
-  const std::filesystem::path target = (std::filesystem::absolute(path) / "").parent_path();
+  const std::filesystem::path target = normalize_path(path);
   check_volume_is_mounted(target);
-  std::filesystem::path prefix;
-  for (const std::filesystem::path& component : target) {
-    prefix /= component;
-    if (mkdir(prefix.c_str(), prefix == target ? S_IRWXU : ACCESSPERMS) == 0) {
-      sync_directory_entries(prefix.parent_path());
-    } else if (errno != EEXIST) {
-      throw_system_error("cannot create directory {}", prefix.native());
-    }
-  }
+  create_path(target, S_IRWXU);
 }
 
 void create_or_restrict_directory(const std::filesystem::path& path) {

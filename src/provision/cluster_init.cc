@@ -256,9 +256,11 @@ std::filesystem::path init_cluster(const ClusterInitOptions& options) {
   const Config config = make_config(options, overrides);
   const Config resolved = finalize_config(config, std::filesystem::absolute(path).parent_path());
 
-  std::error_code error;
-  std::filesystem::create_directories(options.directory, error);
-  if (error) throw_error("cannot create {}: {}; use another --directory", options.directory.string(), error.message());
+  try {
+    create_directories_durably(options.directory);
+  } catch (const Error& error) {
+    throw_error("{}; use another --directory", error.what());
+  }
   // A tls_directory of the user's choice holds the user's own certificates.
   if (resolved.tls.is_enabled && !overrides.contains("tls_directory")) create_certificates(resolved);
   write_new_file(path, format_config(config, find_state_machine_type(config, options.state_machine_types)));

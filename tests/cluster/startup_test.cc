@@ -28,6 +28,22 @@ TEST_F(StartupTest, InitNeverOverwritesTheConfiguration) {
   EXPECT_EQ(read_file(cluster.get_config_path()), text);
 }
 
+TEST_F(StartupTest, RootDoesNotServeAnotherUsersReplica) {
+  if (geteuid() != 0) GTEST_SKIP() << "chown needs root";
+  ASSERT_THAT(run_format(), Succeeds());
+  ASSERT_EQ(chown((cluster.get_node(1).data_directory / "metadata").c_str(), 54321, 0), 0);
+  EXPECT_THAT(run_serve(), FailsWith("belongs to user 54321"));
+}
+
+TEST(DoctorTest, CreatesNoDirectoryAndSeparatesItsColumns) {
+  const TemporaryDirectory directory;
+  const CommandResult result = run_flatlog({"doctor", "--directory", directory.get_path() / "new/data",
+                                            "--duration-s=1", "--rate=100", "--replicas=1", "--connections=1"});
+  EXPECT_THAT(result, Succeeds());
+  EXPECT_THAT(result.output, testing::HasSubstr("locked memory compaction "));
+  EXPECT_TRUE(std::filesystem::is_empty(directory.get_path()));
+}
+
 TEST_F(StartupTest, FormatNeverOverwritesData) {
   cluster.start_cluster();
   cluster.deposit_amount(1, 5);

@@ -53,6 +53,12 @@ TEST_F(DurabilityTest, ConfigurationIsSyncedBeforeItsName) {
   EXPECT_THAT(take_disk_requests(), ElementsAre(StartsWith("sync cluster.toml."), "sync data"));
 }
 
+TEST_F(DurabilityTest, InitSyncsTheParentOfEachNewDirectory) {
+  init_cluster({.directory = path_ / "outer" / "inner"});
+  EXPECT_THAT(take_disk_requests(),
+              ElementsAre("sync data", "sync outer", StartsWith("sync cluster.toml."), "sync inner"));
+}
+
 TEST_F(DurabilityTest, CreationAndDeletionOfTheRestoreIntentAreSynced) {
   save_restore_intent(path_ / "cluster.toml");
   EXPECT_THAT(take_disk_requests(), ElementsAre("sync data"));
