@@ -13,9 +13,13 @@ namespace {
 
 constexpr Nanoseconds kPollIntervalNs = 10 * kMillisecond;
 
-SealGeneration draw_seal_generation() {
+// The result is above `highest_generation`, and usually above those of earlier seals that no answering replica knows.
+SealGeneration draw_seal_generation(SealGeneration highest_generation, Nanoseconds wall_time_ns) {
+  constexpr SealGeneration kMaxIncrement = SealGeneration{1} << 40;
+  constexpr SealGeneration kMaxBase = kQueryGeneration - (2 * kMaxIncrement);
+  const SealGeneration base = std::min(std::max<SealGeneration>(highest_generation, wall_time_ns), kMaxBase);
   std::random_device random;
-  return std::uniform_int_distribution<SealGeneration>(0, INT64_MAX)(random) | 1U;
+  return (base + std::uniform_int_distribution<SealGeneration>(1, kMaxIncrement)(random)) | 1U;
 }
 
 class SilentReplica : public Error {
@@ -48,7 +52,10 @@ ClusterSeal::ClusterSeal(Config config, const NodeStatuses& nodes, Network& netw
 }
 
 void ClusterSeal::seal_replicas() {
-  own_generation_ = draw_seal_generation();
+  SealGeneration highest_generation = 0;
+  for (const ReplicaId id : replica_ids_)
+    highest_generation = std::max(highest_generation, send_request(id, {}).generation);
+  own_generation_ = draw_seal_generation(highest_generation, clock_.get_wall_ns());
   for (const ReplicaId id : replica_ids_) {
     SealGeneration generation = send_request(id, {}).generation;
     if (!is_sealed(generation)) generation = send_request(id, {own_generation_, generation}).generation;
@@ -65,7 +72,9 @@ void ClusterSeal::seal_replicas() {
 // The new generation is one that no cancellation ends. All commands take the replicas in the same order.
 void ClusterSeal::confirm_seal() {
   CHECK_EQ(generations_.size(), replica_ids_.size());
-  confirmed_generation_ = draw_seal_generation();
+  SealGeneration highest_generation = own_generation_;
+  for (const auto& [id, generation] : generations_) highest_generation = std::max(highest_generation, generation);
+  confirmed_generation_ = draw_seal_generation(highest_generation, clock_.get_wall_ns());
   for (const auto& [id, generation] : generations_) {
     try {
       replace_generation(id, {confirmed_generation_, generation});

@@ -9,7 +9,8 @@
 namespace flatlog {
 
 // Each seal is a random odd number, and the next number ends it. No clock or counter can order two commands that
-// reached disjoint replicas, so only a command that has seen a seal ends it.
+// reached disjoint replicas, so only a command that has seen a seal ends it. A later seal usually has a higher number,
+// which decides only which end a replica remembers.
 using SealGeneration = std::uint64_t;
 
 constexpr bool is_sealed(SealGeneration generation) { return generation % 2 == 1; }
@@ -20,8 +21,8 @@ inline constexpr SealGeneration kQueryGeneration = UINT64_MAX - 1;
 // Returns whether a replica with the generation `local` adopts `remote` from a voter.
 constexpr bool supersedes_generation(SealGeneration remote, SealGeneration local) {
   // The end of a seal must outlive the replicas that had it, since one that missed the end may return.
-  if (local == 0) return remote != 0 && remote != kQueryGeneration;
-  return is_sealed(local) ? remote == local + 1 : is_sealed(remote) && local != remote + 1;
+  if (is_sealed(local)) return remote == local + 1;
+  return is_sealed(remote) ? local != remote + 1 : remote > local && remote != kQueryGeneration;
 }
 
 // A process that stops for less cannot be taken for lost, because `recover` waits for a handshake with each node.

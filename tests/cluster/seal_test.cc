@@ -124,6 +124,19 @@ TEST_F(SealTest, UnsealEndsNoSealThatItHasNotSeen) {
   EXPECT_EQ(get_cluster().read_balance(1), 110);
 }
 
+TEST_F(SealTest, ReplicaThatRemembersAnEarlierUnsealLearnsTheNext) {
+  std::string previous_record;
+  for (int count = 0; count < 2; ++count) {
+    restart_only(get_cluster(), {1});
+    get_cluster().run_request({"admin", "seal"});
+    get_cluster().run_request({"admin", "unseal"});
+    get_nodes().start_node(3);
+    wait_until("replica 3 saves the end of this seal", [&] { return read_file(get_record_path()) != previous_record; });
+    previous_record = read_file(get_record_path());
+  }
+  EXPECT_EQ(get_cluster().deposit_amount(1, 10).at("available"), 110);
+}
+
 TEST_F(SealTest, UnsealEndsDifferentSeals) {
   for (const ReplicaId id : {3, 1}) {
     restart_only(get_cluster(), {id});
