@@ -101,13 +101,21 @@ groups:
         annotations:
           summary: A table is over 80% full.
           description: Raise the key in the table label, with a rolling restart.
+      # A node that catches up fills its tables within minutes, so only the leader's usage shows the growth.
+      - record: job_table:flatlog_table_used:leader
+        expr: max by (job, table) (flatlog_table_used and on (job, instance) flatlog_serving == 1)
+      - record: job_table:flatlog_table_capacity:leader
+        expr: max by (job, table) (flatlog_table_capacity and on (job, instance) flatlog_serving == 1)
       - alert: FlatlogTableFillsSoon
         # The value is the time until the table is full: under 2 hours at the growth of the last 30 minutes, or under
         # 7 days at that of the last day.
         expr: >-
-          ((flatlog_table_capacity - flatlog_table_used) / (deriv(flatlog_table_used[30m]) > 0) < 2 * 3600
-          or (flatlog_table_capacity - flatlog_table_used) / (deriv(flatlog_table_used[1d]) > 0) < 7 * 86400)
-          and flatlog_table_used{table!~"max_remembered_ids|max_sessions|max_window_slots"} / flatlog_table_capacity > 0.5
+          ((job_table:flatlog_table_capacity:leader - job_table:flatlog_table_used:leader)
+          / (deriv(job_table:flatlog_table_used:leader[30m]) > 0) < 2 * 3600
+          or (job_table:flatlog_table_capacity:leader - job_table:flatlog_table_used:leader)
+          / (deriv(job_table:flatlog_table_used:leader[1d]) > 0) < 7 * 86400)
+          and job_table:flatlog_table_used:leader{table!~"max_remembered_ids|max_sessions|max_window_slots"}
+          / job_table:flatlog_table_capacity:leader > 0.5
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -178,7 +186,10 @@ groups:
           summary: A certificate expires within 3 days, or has expired.
           description: Renew it now. Open connections continue, but new ones fail.
       - alert: FlatlogArchiverStopped
-        expr: min by (job) (flatlog_archive_report_age_seconds) > 30
+        # A node that knows no report counts from its start, which matters only if no node knows one.
+        expr: >-
+          (min by (job) (flatlog_archive_report_age_seconds unless on (job, instance) flatlog_archive_report_known == 0)
+          or max by (job) (flatlog_archive_report_age_seconds)) > 30
         labels: {severity: critical}
         annotations:
           summary: No archiver has reported for 30 s.

@@ -158,20 +158,25 @@ tests:
             exp_annotations:
               summary: A table is over 80% full.
               description: Raise the key in the table label, with a rolling restart.
-  - interval: 1m
+  - interval: 15s
     input_series:
-      - {series: 'flatlog_table_used{job="flatlog",instance="a",table="max_packed_holds"}', values: 594000+60x30}
-      - {series: 'flatlog_table_capacity{job="flatlog",instance="a",table="max_packed_holds"}', values: 1000000x30}
-      - {series: 'flatlog_table_used{job="flatlog",instance="a",table="max_accounts"}', values: 600000+6x30}
-      - {series: 'flatlog_table_capacity{job="flatlog",instance="a",table="max_accounts"}', values: 1000000x30}
-      - {series: 'flatlog_table_used{job="flatlog",instance="a",table="max_card_records"}', values: 0+10000x30}
-      - {series: 'flatlog_table_capacity{job="flatlog",instance="a",table="max_card_records"}', values: 1000000x30}
+      - {series: 'flatlog_table_used{job="flatlog",instance="a",table="max_packed_holds"}', values: 594000+15x120}
+      - {series: 'flatlog_table_capacity{job="flatlog",instance="a",table="max_packed_holds"}', values: 1000000x120}
+      - {series: 'flatlog_table_used{job="flatlog",instance="a",table="max_accounts"}', values: 600000+1.5x120}
+      - {series: 'flatlog_table_capacity{job="flatlog",instance="a",table="max_accounts"}', values: 1000000x120}
+      - {series: 'flatlog_table_used{job="flatlog",instance="a",table="max_card_records"}', values: 0+2500x120}
+      - {series: 'flatlog_table_capacity{job="flatlog",instance="a",table="max_card_records"}', values: 1000000x120}
+      - {series: 'flatlog_serving{job="flatlog",instance="a"}', values: 1x120}
+      # A new member.
+      - {series: 'flatlog_serving{job="flatlog",instance="b"}', values: 0x120}
+      - {series: 'flatlog_table_used{job="flatlog",instance="b",table="max_accounts"}', values: 0x19 600030+1.5x100}
+      - {series: 'flatlog_table_capacity{job="flatlog",instance="b",table="max_accounts"}', values: 1000000x120}
     alert_rule_test:
       - {eval_time: 1m, alertname: FlatlogTableFillsSoon}
       - eval_time: 20m
         alertname: FlatlogTableFillsSoon
         exp_alerts:
-          - exp_labels: {job: flatlog, instance: a, table: max_packed_holds, severity: warning}
+          - exp_labels: {job: flatlog, table: max_packed_holds, severity: warning}
             exp_annotations:
               summary: max_packed_holds will be full in 4d 16h 26m 40s at its present growth.
               description: Raise the key in the table label, with a rolling restart.
@@ -298,6 +303,9 @@ tests:
     input_series:
       - {series: 'flatlog_archive_report_age_seconds{job="flatlog",instance="a"}', values: 1x4 15+15x40}
       - {series: 'flatlog_archive_report_age_seconds{job="flatlog",instance="b"}', values: 100+15x44}
+      # A replica that has just restarted.
+      - {series: 'flatlog_archive_report_age_seconds{job="flatlog",instance="c"}', values: 1x4 15+15x34 0+15x5}
+      - {series: 'flatlog_archive_report_known{job="flatlog",instance="c"}', values: 1x39 0x5}
     alert_rule_test:
       - {eval_time: 1m, alertname: FlatlogArchiverStopped}
       - eval_time: 10m

@@ -17,9 +17,10 @@ constexpr std::array kReasonOrder{WaitReason::kFirstElection, WaitReason::kNoMaj
                                   WaitReason::kMovedReplica,  WaitReason::kReturnedReplica, WaitReason::kElection};
 
 // A replica with an old disk or an outdated membership may ask for a command that loses what another one holds.
+// One with a stalled disk does not campaign, so it knows less about its peers.
 auto get_rank(const ReplicaStatus* status) {
   return std::tuple(status->wait_reason != WaitReason::kRemoved, status->wait_reason != WaitReason::kAwaitingRepair,
-                    status->wait_reason != WaitReason::kLaterLog, status->commit_index,
+                    status->wait_reason != WaitReason::kLaterLog, status->commit_index, !has_stalled_disk(*status),
                     std::ranges::find(kReasonOrder, status->wait_reason));
 }
 
@@ -72,6 +73,20 @@ std::string describe_overriding_cause(const std::vector<const ReplicaStatus*>& s
   return lost_voters.empty() ? describe_restored_states(statuses) : lost_voters;
 }
 
+WaitReason select_reason(const std::vector<const ReplicaStatus*>& statuses, const ReplicaStatus& reference) {
+  const WaitReason reason = reference.wait_reason;
+  if (reason == WaitReason::kAwaitingRepair) return reason;
+  const auto is_removed_voter = [&](const ReplicaStatus* status) {
+    return status->wait_reason == WaitReason::kRemoved && reference.membership.has_voter(status->id);
+  };
+  if (std::ranges::any_of(statuses, is_removed_voter)) return WaitReason::kRemoved;
+  // A replica whose disk is stalled does not know that the others wait for it.
+  const bool may_be_awaited = reason == WaitReason::kElection || has_stalled_disk(reference);
+  return may_be_awaited && std::ranges::count(statuses, WaitReason::kLaterLog, &ReplicaStatus::wait_reason) > 0
+             ? WaitReason::kLaterLog
+             : reason;
+}
+
 }  // namespace
 
 std::string advise_on_recovery(std::span<const NodeStatus> nodes) {
@@ -90,17 +105,7 @@ std::string advise_on_recovery(std::span<const NodeStatus> nodes) {
   if (statuses.empty()) return "the leader does not answer this client, or has not started to serve";
   if (std::string cause = describe_overriding_cause(statuses); !cause.empty()) return cause;
   const ReplicaStatus& reference = *std::ranges::max(statuses, {}, get_rank);
-  WaitReason reason = reference.wait_reason;
-  // A replica whose disk is stalled does not know that the others wait for it.
-  if (reason == WaitReason::kElection &&
-      std::ranges::count(statuses, WaitReason::kLaterLog, &ReplicaStatus::wait_reason) > 0) {
-    reason = WaitReason::kLaterLog;
-  }
-  const auto is_removed_voter = [&](const ReplicaStatus* status) {
-    return status->wait_reason == WaitReason::kRemoved && reference.membership.has_voter(status->id);
-  };
-  if (reason != WaitReason::kAwaitingRepair && std::ranges::any_of(statuses, is_removed_voter))
-    reason = WaitReason::kRemoved;
+  const WaitReason reason = select_reason(statuses, reference);
   std::string advice = get_explanation(reason);
   if (reason == WaitReason::kBareMajority && reference.membership.count_voters() <= kMaxFixedVoters) {
     advice +=

@@ -24,6 +24,8 @@ std::vector<NamedSetting> list_settings(const ReplicaStatus& status, const Statu
       NamedSetting setting{type == nullptr ? "" : (type->*names)[index], (local.state_machine.*values)[index],
                            (logged.state_machine.*values)[index], is_capacity};
       if ((setting.key.empty() || (node_type.*names)[index].empty()) && setting.configured_value == 0) continue;
+      if (type != nullptr && type->has_extra_capacity && setting.key == type->parameter_names.back())
+        setting.is_capacity = true;
       if (setting.key.empty()) setting.key = fmt::format("{}_{}", is_capacity ? "capacity" : "parameter", index);
       settings.push_back(setting);
     }

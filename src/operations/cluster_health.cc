@@ -71,14 +71,17 @@ std::vector<NamedSetting> check_settings(const ClusterView& view, Warnings& warn
     for (const NamedSetting& setting : list_node_settings(node))
       configured_values[setting.key][fmt::to_string(setting.configured_value)].push_back(node.id);
   }
-  std::vector<NamedSetting> settings =
-      list_node_settings(*std::ranges::max_element(replicas, {}, [&](const DetailedNode& node) {
-        return std::pair(node.id == view.get_serving_leader_id(), node.status.applied_index);
-      }));
+  const DetailedNode& reference = *std::ranges::max_element(replicas, {}, [&](const DetailedNode& node) {
+    return std::pair(node.id == view.get_serving_leader_id(), node.status.applied_index);
+  });
+  const bool has_logged_settings = reference.status.settings.max_sessions != 0;
+  std::vector<NamedSetting> settings = list_node_settings(reference);
   for (const NamedSetting& setting : settings) {
     const NodesByValue& values = configured_values[setting.key];
-    if (values.size() == 1 && (setting.effective_value == setting.configured_value || setting.effective_value == 0))
-      continue;
+    // The log lacks a setting until all versions know it. The extra capacity is the one that 0 turns off.
+    const bool is_unknown =
+        setting.effective_value == 0 && (!has_logged_settings || setting.key != reference.type.parameter_names.back());
+    if (values.size() == 1 && (setting.effective_value == setting.configured_value || is_unknown)) continue;
     warnings.push_back(
         fmt::format("{}={} is in force, but the files have {}. Give every member the same value and "
                     "restart the ones that change, and check that every member is running, and that the leader reaches "
@@ -180,16 +183,19 @@ std::vector<NamedResultCount> check_declines(const ClusterView& view, Warnings& 
   return declines;
 }
 
-// The node with the latest report has the current index, and the one with the least lag retains it longest.
+// The node with the latest report has the current index, and the one with the least lag retains it longest. If no node
+// knows the time of a report, there has been none since the earliest start.
 std::optional<ArchiveSummary> summarize_archive(const ClusterView& view) {
   std::optional<ArchiveSummary> summary;
+  std::optional<std::int64_t> min_age_s;
   for (const DetailedNode& node : view.list_detailed_nodes(NodeSet::kReplicas)) {
     const ArchiveStatus& archive = node.details.archive;
     if (archive.next_index == 0) continue;
     const std::int64_t age_s = archive.report_age_ns / kSecond;
-    if (!summary) summary = {.report_age_s = age_s};
+    if (!summary) summary.emplace();
+    if (node.details.lacks_archive_report_time == 0) min_age_s = std::min(min_age_s.value_or(age_s), age_s);
     summary->last_index = std::max(summary->last_index, archive.next_index - 1);
-    summary->report_age_s = std::min(summary->report_age_s, age_s);
+    summary->report_age_s = min_age_s.value_or(std::max(summary->report_age_s, age_s));
     summary->gap_index = std::max(summary->gap_index, node.details.archive_gap_index);
     const double lag_ratio = compute_archive_lag_ratio(archive);
     if (archive.has_lag()) summary->lag_ratio = std::min(summary->lag_ratio.value_or(lag_ratio), lag_ratio);

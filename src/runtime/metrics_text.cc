@@ -82,17 +82,18 @@ void add_stall_metrics(MetricsWriter& writer, const StallLog& log) {
 }
 
 void add_follower_metrics(MetricsWriter& writer, const ReplicaStatus& status) {
-  const auto add_samples = [&](auto get_value) {
-    for (const PeerStatus& peer : status.peers) {
-      if (peer.id == 0 || peer.id == status.id) continue;
-      writer.add_sample(format_label("follower", fmt::to_string(peer.id)), get_value(peer));
-    }
+  const auto add_sample = [&](const PeerStatus& peer, std::uint64_t value) {
+    if (peer.id != 0 && peer.id != status.id)
+      writer.add_sample(format_label("follower", fmt::to_string(peer.id)), value);
   };
-  writer.start_family("follower_lag_entries", "gauge", "Committed entries that a follower has not acknowledged.");
-  add_samples(
-      [&](const PeerStatus& peer) { return status.commit_index - std::min(peer.match_index, status.commit_index); });
+  writer.start_family("follower_lag_entries", "gauge",
+                      "Committed entries that a follower has not acknowledged. Absent until it answers this leader.");
+  for (const PeerStatus& peer : status.peers) {
+    if (peer.match_index == 0 && peer.is_answering == 0) continue;
+    add_sample(peer, status.commit_index - std::min(peer.match_index, status.commit_index));
+  }
   writer.start_family("follower_answering", "gauge", "1 if a follower answers the leader.");
-  add_samples([](const PeerStatus& peer) { return peer.is_answering; });
+  for (const PeerStatus& peer : status.peers) add_sample(peer, peer.is_answering);
   writer.add_gauge(
       "working_voters",
       std::ranges::count_if(status.peers, [&](const PeerStatus& peer) { return is_working_voter(status, peer); }),
@@ -234,6 +235,8 @@ void add_archive_metrics(MetricsWriter& writer, const StatusDetails& details) {
   const ArchiveStatus& archive = details.archive;
   writer.add_gauge("archive_report_age_seconds", convert_to_seconds(archive.report_age_ns),
                    "Time since an archiver's last report, or since startup.");
+  writer.add_gauge("archive_report_known", details.lacks_archive_report_time == 0,
+                   "0 while archive_report_age_seconds counts from startup.");
   if (archive.next_index == 0) return;
   writer.add_gauge("archive_index", archive.next_index - 1, "The last entry that an archiver has synced.");
   writer.add_gauge("archive_gap_index", details.archive_gap_index,

@@ -45,6 +45,7 @@ class DirectoryStorage final : public Storage {
     const MetadataFile& metadata = directory_->metadata;
     recovered_identity_ = metadata.get_identity();
     archive_report_ = read_record<ArchiveRecord>().report;
+    archive_silence_ = read_record<ArchiveSilenceRecord>().silence;
     min_ring_size_bytes_ = read_record<MinRingRecord>().ring_size_bytes;
     snapshots_.load_headers();
     const LogScan scan = metadata.has_file() ? replay_directory(target) : LogScan{};
@@ -159,6 +160,12 @@ class DirectoryStorage final : public Storage {
   [[nodiscard]] ArchiveReport get_recovered_archive_report() const override { return archive_report_; }
 
   void save_archive_report(const ArchiveReport& report) override { save_record(ArchiveRecord{.report = report}); }
+
+  [[nodiscard]] ArchiveSilence get_recovered_archive_silence() const override { return archive_silence_; }
+
+  void save_archive_silence(const ArchiveSilence& silence) override {
+    save_record(ArchiveSilenceRecord{.silence = silence});
+  }
 
   void save_min_ring_size(std::size_t size_bytes) override {
     // Without a MinRingRecord, the next start takes the size from the RingRecord. Equal rings need no write.
@@ -326,6 +333,7 @@ class DirectoryStorage final : public Storage {
   std::unique_ptr<RunRecorder> recorder_;
   DirectoryIdentity recovered_identity_;  // A copy, for threads that run beside begin_repair.
   ArchiveReport archive_report_;
+  ArchiveSilence archive_silence_;
   RecoveryState state_ = RecoveryState::kDamaged;  // At startup.
   EntryId committed_id_;                           // ObserverRecord::committed_id.
   bool replaces_directory_ = false;

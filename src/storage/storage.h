@@ -270,6 +270,12 @@ struct ArchiveReport {
   Index gap_index = 0;
 };
 
+// The last report of an archiver that has stopped reporting.
+struct ArchiveSilence {
+  Index next_index = 0;  // 0 unless the archiver is silent.
+  Nanoseconds wall_time_ns = 0;
+};
+
 class Storage {
  public:
   virtual ~Storage() = default;
@@ -311,6 +317,9 @@ class Storage {
   [[nodiscard]] virtual ArchiveReport get_recovered_archive_report() const = 0;
   // Blocks. Precondition: !is_read_only.
   virtual void save_archive_report(const ArchiveReport& report) = 0;
+  // Like the two above.
+  [[nodiscard]] virtual ArchiveSilence get_recovered_archive_silence() const = 0;
+  virtual void save_archive_silence(const ArchiveSilence& silence) = 0;
   // Saves the smallest ring size of all members, unless it is unchanged. Blocks; for the Task of find_deleted_file.
   // Precondition: !is_read_only.
   virtual void save_min_ring_size(std::size_t /*size_bytes*/) {}

@@ -14,7 +14,7 @@ namespace flatlog {
 class ArchiveMonitor {
  public:
   explicit ArchiveMonitor(const ReplicaView& replica)
-      : storage_(replica.storage), report_{.time_ns = replica.clock.get_monotonic_ns()} {
+      : storage_(replica.storage), clock_(replica.clock), report_{.time_ns = replica.clock.get_monotonic_ns()} {
     published_report_.store(report_);
   }
 
@@ -35,6 +35,7 @@ class ArchiveMonitor {
       index_expiry_ns_ = now_ns + kGapRetentionNs;
     }
     report_.time_ns = now_ns;
+    report_.has_time = 1;
     next_update_ns_ = now_ns;
     update_lag(now_ns, is_current_);
   }
@@ -42,7 +43,7 @@ class ArchiveMonitor {
   // A node that is not current does not know how long the log is, and reports no lag.
   void update_lag(Nanoseconds now_ns, bool is_current) {
     is_current_ = is_current;
-    if (!std::exchange(is_started_, true)) publish_recovered_report();
+    if (!std::exchange(is_started_, true) && report_.has_time == 0) publish_recovered_report(now_ns);
     ArchiveStatus& status = report_.status;
     if (status.next_index == 0 || now_ns < next_update_ns_) return;
     next_update_ns_ = now_ns + kUpdateIntervalNs;
@@ -55,21 +56,27 @@ class ArchiveMonitor {
 
   // ---- One other Task, which may block ----
 
-  // Saves the first report and each change of its gap at once, so that a restart hides neither a gap nor an archiver
-  // that has stopped.
+  // Saves the first report, each change of its gap, and the start and end of a silence at once, so that a restart hides
+  // neither a gap nor an archiver that has stopped.
   void save_report(Nanoseconds now_ns) {
     const Report report = published_report_.load();
+    if (report.has_time == 0 || storage_.is_read_only()) return;
     const ArchiveReport current{report.status.next_index, report.gap_index};
     const ArchiveReport saved = saved_report_.value_or(storage_.get_recovered_archive_report());
-    const bool is_final = now_ns - report.time_ns > kSilenceNs && current.next_index != saved.next_index;
-    const bool is_urgent = is_final || saved.next_index == 0 || current.gap_index != saved.gap_index;
-    if (current.next_index == 0 || storage_.is_read_only() || (!is_urgent && current.next_index == saved.next_index))
-      return;
+    const Nanoseconds age_ns = now_ns - report.time_ns;
+    const Index silent_index = age_ns >= kSilenceNs ? current.next_index : 0;
+    const bool has_silence_changed =
+        silent_index != silent_index_.value_or(storage_.get_recovered_archive_silence().next_index);
+    const bool is_urgent = has_silence_changed || saved.next_index == 0 || current.gap_index != saved.gap_index;
+    if (current.next_index == 0 || (!is_urgent && current.next_index == saved.next_index)) return;
     if (now_ns < next_save_ns_ && (!is_urgent || has_save_failed_)) return;
     next_save_ns_ = now_ns + kSaveIntervalNs;
     try {
-      storage_.save_archive_report(current);
+      if (current.next_index != saved.next_index || current.gap_index != saved.gap_index)
+        storage_.save_archive_report(current);
       saved_report_ = current;
+      if (has_silence_changed) storage_.save_archive_silence({silent_index, clock_.get_wall_ns() - age_ns});
+      silent_index_ = silent_index;
       has_save_failed_ = false;
     } catch (const Error& error) {
       has_save_failed_ = true;
@@ -84,6 +91,7 @@ class ArchiveMonitor {
     report.status.report_age_ns = std::max<Nanoseconds>(now_ns - report.time_ns, 0);
     details.archive = report.status;
     details.archive_gap_index = report.gap_index;
+    details.lacks_archive_report_time = 1 - report.has_time;
   }
 
  private:
@@ -97,15 +105,24 @@ class ArchiveMonitor {
     ArchiveStatus status;
     Nanoseconds time_ns = 0;
     Index gap_index = 0;
+    std::uint64_t has_time = 0;  // If it is 0, time_ns is the start of the process.
   };
 
-  // Its index may be outdated, so it has no lag.
-  void publish_recovered_report() {
+  // Unless it was the last before a silence, its time is unknown and its index may be outdated, so it has no lag.
+  void publish_recovered_report(Nanoseconds now_ns) {
     const ArchiveReport recovered = storage_.get_recovered_archive_report();
-    published_report_.store({{.next_index = recovered.next_index}, report_.time_ns, recovered.gap_index});
+    const ArchiveSilence silence = storage_.get_recovered_archive_silence();
+    Report report{{.next_index = recovered.next_index}, report_.time_ns, recovered.gap_index};
+    if (silence.next_index != 0 && silence.next_index == recovered.next_index) {
+      report.time_ns = now_ns - std::max(clock_.get_wall_ns() - silence.wall_time_ns, kSilenceNs);
+      report.has_time = 1;
+      report_ = report;
+    }
+    published_report_.store(report);
   }
 
   Storage& storage_;
+  const Clock& clock_;
   Report report_;
   Nanoseconds next_update_ns_ = 0;
   Nanoseconds gap_expiry_ns_ = 0;
@@ -116,6 +133,7 @@ class ArchiveMonitor {
 
   // For save_report.
   std::optional<ArchiveReport> saved_report_;
+  std::optional<Index> silent_index_;  // Of the saved ArchiveSilence.
   Nanoseconds next_save_ns_ = 0;
   bool has_save_failed_ = false;
 };

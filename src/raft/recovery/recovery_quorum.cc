@@ -173,7 +173,12 @@ WaitReason RecoveryQuorum::get_wait_reason() const {
   if (context_.is_removed) return WaitReason::kRemoved;
   if (peers.get_local().is_damaged() || !context_.log.may_be_voter(context_.options.id))
     return WaitReason::kAwaitingRepair;
-  const VoterSet set = select_voters([this](const Peer& peer) { return is_eligible(peer); });
+  // With a stalled disk this replica sends no request, so no peer fails to answer one. The others' requests arrive.
+  const auto is_silent = [this](const Peer& peer) {
+    return context_.disk.is_stalled && !context_.is_local(peer) &&
+           context_.now_ns - peer.last_message_ns >= context_.options.recovery_timeout_ns;
+  };
+  const VoterSet set = select_voters([&](const Peer& peer) { return is_eligible(peer) && !is_silent(peer); });
   const auto count_members = [&](auto predicate) { return (set & select_voters(predicate)).count(); };
   if (count_members([](const Peer& peer) { return peer.is_verified(); }) >= peers.get_quorum_size()) {
     // A later log can show that this replica is superseded, so that its owner lacks the majority that this one counts.

@@ -87,6 +87,15 @@ struct ArchiveRecord {
   ArchiveReport report;
 };
 
+// Exists once an archiver has stopped reporting. It counts only beside an ArchiveRecord with the same index.
+struct ArchiveSilenceRecord {
+  static constexpr const char* kFileName = "metadata.archive_silence";
+  static constexpr std::uint32_t kMagic = 0x53414c46;  // "FLAS"
+
+  RecordPrefix prefix;
+  ArchiveSilence silence;
+};
+
 // Returns zeros if there is no valid record. A rebuilt directory has a new salt, which invalidates all of them.
 template <FixedLayout Record>
 Record read_side_record(Disk& log_disk, const DirectoryIdentity& identity) {
@@ -101,9 +110,9 @@ void save_side_record(Disk& log_disk, const DirectoryIdentity& identity, const R
 
 // Syncs the files that a running node writes.
 inline void sync_side_files(Disk& log_disk) {
-  constexpr std::array kFileNames = {StartRecord::kFileName,   HostRecord::kFileName,     RingRecord::kFileName,
-                                     MinRingRecord::kFileName, ObserverRecord::kFileName, ArchiveRecord::kFileName,
-                                     RunRecord::kFileName};
+  constexpr std::array kFileNames = {StartRecord::kFileName,   HostRecord::kFileName,          RingRecord::kFileName,
+                                     MinRingRecord::kFileName, ObserverRecord::kFileName,      ArchiveRecord::kFileName,
+                                     RunRecord::kFileName,     ArchiveSilenceRecord::kFileName};
   for (const std::string& name : log_disk.list_files()) {
     if (std::ranges::count(kFileNames, name) > 0) log_disk.open_file(name)->sync_data();
   }

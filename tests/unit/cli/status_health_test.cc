@@ -144,6 +144,21 @@ TEST_F(StatusHealthTest, ArchiveWarnsOnlyIfEveryReplicaAgrees) {
   EXPECT_THAT(get_warnings(), ElementsAre(HasSubstr("for 31 s"), HasSubstr("75% of the log behind")));
 }
 
+TEST_F(StatusHealthTest, RestartedReplicaDoesNotHideAStoppedArchiver) {
+  get_details(1).archive.report_age_ns = 31 * kSecond;
+  get_details(2).archive.report_age_ns = 40 * kSecond;
+  get_details(3).lacks_archive_report_time = 1;
+  EXPECT_THAT(get_warnings(), ElementsAre(HasSubstr("for 31 s")));
+  get_details(1).lacks_archive_report_time = get_details(2).lacks_archive_report_time = 1;
+  EXPECT_THAT(get_warnings(), ElementsAre(HasSubstr("for 40 s")));
+}
+
+TEST_F(StatusHealthTest, ObserverThatKeepsTheExtraCapacityAtZeroIsNamed) {
+  for (ReplicaId id = 1; id <= 2; ++id) get_details(id).local_settings.state_machine.parameters.back() = 1000;
+  EXPECT_THAT(get_warnings(3), ElementsAre(HasSubstr("max_packed_holds=0 is in force"),
+                                           HasSubstr("observer 3 has a lower max_packed_holds")));
+}
+
 TEST_F(StatusHealthTest, ReplicaWithoutALagDoesNotHideThatOfTheOthers) {
   get_details(1).archive = get_details(3).archive = {.next_index = 2};
   get_details(2).archive.lag_segment_count = 6;

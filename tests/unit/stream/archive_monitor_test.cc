@@ -1,3 +1,5 @@
+#include "node/control/archive_monitor.h"
+
 #include <gtest/gtest.h>
 
 #include "stream_cluster.h"
@@ -22,7 +24,31 @@ class ArchiveMonitorTest : public ::testing::Test, public StreamCluster {
     nodes[id]->server.fill_details(details, clock.get_monotonic_ns());
     return details;
   }
+
+  // Returns what a new process would report from the node's storage.
+  StatusDetails get_details_after_restart(ReplicaId id) {
+    ArchiveMonitor monitor(nodes[id]->view);
+    monitor.update_lag(clock.get_monotonic_ns(), /*is_current=*/true);
+    StatusDetails details;
+    monitor.fill_details(details, clock.get_monotonic_ns());
+    return details;
+  }
 };
+
+TEST_F(ArchiveMonitorTest, RestartKeepsTheAgeAndTheLagOfASilentArchiverOnly) {
+  commit_entries(10);
+  send_report(3, 5);
+  send_report(3, 9);
+  EXPECT_EQ(get_details_after_restart(3).lacks_archive_report_time, 1);
+  scheduler.sleep_for(40 * kSecond);
+  const StatusDetails details = get_details_after_restart(3);
+  EXPECT_EQ(details.lacks_archive_report_time, 0);
+  EXPECT_EQ(details.archive.report_age_ns / kSecond, 41);
+  EXPECT_EQ(details.archive.next_index, 9);
+  EXPECT_TRUE(details.archive.has_lag());
+  send_report(3, 9);
+  EXPECT_EQ(get_details_after_restart(3).lacks_archive_report_time, 1);
+}
 
 TEST_F(ArchiveMonitorTest, CutOffReplicaReportsNoLag) {
   commit_entries(10);

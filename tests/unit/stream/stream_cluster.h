@@ -60,8 +60,13 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
   [[nodiscard]] bool is_creating_log() const override { return false; }
   void begin_repair(bool /*is_new_member*/) override {}
   std::unique_ptr<LogReader> create_salvage_reader() override { return nullptr; }
-  [[nodiscard]] ArchiveReport get_recovered_archive_report() const override { return {}; }
-  void save_archive_report(const ArchiveReport& /*report*/) override { ++archive_save_count; }
+  [[nodiscard]] ArchiveReport get_recovered_archive_report() const override { return archive_report; }
+  void save_archive_report(const ArchiveReport& report) override {
+    archive_report = report;
+    ++archive_save_count;
+  }
+  [[nodiscard]] ArchiveSilence get_recovered_archive_silence() const override { return archive_silence; }
+  void save_archive_silence(const ArchiveSilence& silence) override { archive_silence = silence; }
   [[nodiscard]] std::string find_deleted_file() override { return {}; }
   void scrub_files(const PaceCallback& /*pace*/) override {}
   [[nodiscard]] bool has_deleted_file() const override { return false; }
@@ -109,6 +114,8 @@ struct MemoryStorage final : Storage, LogWriter, SnapshotStore {
   bool is_unreadable = false;
   bool is_damaged = false;
   std::size_t uncached_read_count = 0;
+  ArchiveReport archive_report;
+  ArchiveSilence archive_silence;
   std::size_t archive_save_count = 0;
   std::shared_ptr<int> cache_token = std::make_shared<int>();  // Shared with each reader that holds a cache.
 };
