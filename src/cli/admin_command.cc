@@ -26,17 +26,28 @@ struct BareMajorityArguments {
 };
 
 void allow_bare_majority(AdminSession& session, const BareMajorityArguments& arguments) {
-  std::vector<ReplicaId> ids;
-  for (const NodeConfig& node : session.get_config().nodes) {
-    if (!node.is_observer) ids.push_back(node.id);
-  }
+  // The answers also name the members that the file lacks.
+  NodeStatuses nodes = session.get_client().get_statuses(session.get_timeout_ns());
+  const std::string first_error = nodes.front().error;
+  const Membership membership = std::ranges::max_element(nodes, {}, [](const NodeStatus& node) {
+                                  return node.status.membership.get_rank();
+                                })->status.membership;
+  std::erase_if(nodes,
+                [](const NodeStatus& node) { return !has_answered(node) || node.status.role == Role::kObserver; });
+  if (nodes.empty()) throw_error("no replica answers ({}); see `flatlog status`", first_error);
   const BareMajorityRequest request{arguments.duration_ms * kMillisecond};
-  ids = session.send_to_nodes(ids, RequestType::kAllowBareMajority, request);
+  std::vector<ReplicaId> ids = session.send_to_nodes(nodes, RequestType::kAllowBareMajority, request);
   if (arguments.are_previous_hosts_erased) {
-    ids = session.send_to_nodes(ids, RequestType::kAllowMovedReplicas, request);
+    ids = session.send_to_nodes(nodes, RequestType::kAllowMovedReplicas, request);
   }
+  std::vector<ReplicaId> missed_ids;
+  for (const Member& member : membership.get_members()) {
+    if (member.is_voter != 0 && std::ranges::count(ids, member.id) == 0) missed_ids.push_back(member.id);
+  }
+  if (!missed_ids.empty())
+    log_message(LogLevel::kWarning, "voters {} do not answer, and lack the permission", fmt::join(missed_ids, ", "));
   session.print_result(
-      {{"replicas", ids}, {"duration_ms", arguments.duration_ms}},
+      {{"replicas", ids}, {"unreachable_voters", missed_ids}, {"duration_ms", arguments.duration_ms}},
       fmt::format("Replicas {} accept a bare majority for {} ms. Repeat this for a replica that starts later.",
                   fmt::join(ids, ", "), arguments.duration_ms));
 }
@@ -214,7 +225,8 @@ void add_fault_subcommand(CLI::App& admin) {
     const FaultSettings settings{fault->disk_delay_us * kMicrosecond, fault->network_delay_us * kMicrosecond,
                                  fault->network_loss_ppm, fault->is_partitioned ? 1U : 0U,
                                  error_numbers.at(fault->disk_error)};
-    session.send_to_nodes(std::span(&fault->id, 1), RequestType::kSetFaults, settings);
+    const NodeStatus node{fault->id, session.get_config().get_node(fault->id).address};
+    session.send_to_nodes(std::span(&node, 1), RequestType::kSetFaults, settings);
     session.print_result({{"replica", fault->id}}, fmt::format("Replaced the faults of replica {}.", fault->id));
   };
   CLI::App* command = add_admin_subcommand(

@@ -33,10 +33,10 @@ class AdminSession {
   }
 
   // Returns the nodes that accepted the request. Throws Error if none answers, or if one refuses it.
-  std::vector<ReplicaId> send_to_nodes(std::span<const ReplicaId> ids, RequestType type,
+  std::vector<ReplicaId> send_to_nodes(std::span<const NodeStatus> nodes, RequestType type,
                                        const FixedLayout auto& payload) {
     const auto replies =
-        connection_.get_client().send_to_nodes(ids, type, view_bytes(payload), arguments_.get_timeout_ns());
+        connection_.get_client().send_to_nodes(nodes, type, view_bytes(payload), arguments_.get_timeout_ns());
     std::vector<ReplicaId> accepted_ids;
     for (const NodeReply& reply : replies) {
       if (reply.reachability != Reachability::kAnswered) continue;

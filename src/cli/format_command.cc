@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "cli/built_in_types.h"
-#include "cli/cluster_connection.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/data_directory.h"
@@ -10,6 +9,7 @@
 #include "provision/directory_record_file.h"
 #include "provision/external_files.h"
 #include "provision/format_replica.h"
+#include "stream/remote_log.h"
 #include "tls/certificates.h"
 
 namespace flatlog {
@@ -23,14 +23,18 @@ struct FormatArguments {
   bool is_json = false;
 };
 
+// It asks with the replica's own certificate, which is the only one on its host.
 void check_cluster_is_new(const Config& config, ReplicaId id) {
-  // Asking the other nodes needs the client role.
-  if (config.tls.is_enabled && !std::filesystem::exists(get_tls_files(config.tls.directory, "client").key_path)) return;
-  ClusterConnection connection(config, "client", Channel::kClient);
-  for (const NodeStatus& node : connection.get_client().get_statuses(config.recovery_timeout_ns)) {
-    if (!has_answered(node) || node.status.commit_index == 0) continue;
-    throw_error("replica {} belongs to a running cluster (node {} has commit index {}); {}", id, node.id,
-                node.status.commit_index, kUsedReplicaRemedy);
+  const std::string name = get_node_certificate_name(id);
+  const std::filesystem::path key_path = get_tls_files(config.tls.directory, name).key_path;
+  if (config.tls.is_enabled && !std::filesystem::exists(key_path)) {
+    fmt::print(stderr, "warning: {} is missing, so format cannot check that the cluster is new\n", key_path.string());
+    return;
+  }
+  for (const LogEnd& node : RemoteLog(config, name).query_nodes()) {
+    if (node.commit_index == 0) continue;
+    throw_error("replica {} belongs to a running cluster (node {} has commit index {}); {}", id, node.node_id,
+                node.commit_index, kUsedReplicaRemedy);
   }
 }
 

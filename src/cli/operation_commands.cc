@@ -5,7 +5,9 @@
 
 #include "base/logging.h"
 #include "cli/admin_session.h"
+#include "config/config_keys.h"
 #include "net/revocation_file.h"
+#include "operations/exchange_record.h"
 #include "operations/maintenance.h"
 #include "operations/replica_files.h"
 #include "operations/revocation.h"
@@ -49,21 +51,22 @@ void run_wait_healthy(AdminSession& session, const OperationArguments& arguments
   session.print_result({{"replicas", ids}}, fmt::format("Healthy: {}.", fmt::join(ids, ", ")));
 }
 
-Member prepare_replacement(AdminSession& session, const OperationArguments& arguments) {
+Member prepare_replacement(AdminSession& session, const OperationArguments& arguments, const ClusterView& view,
+                           const ExchangeRecord& record) {
   const Config& config = session.get_config();
   if (arguments.replacement_id != 0) {
     const NodeConfig& node = config.get_node(arguments.replacement_id);
     if (node.is_observer) throw_error("--with needs a [[replica]] table, but node {} is an observer", node.id);
     return {.id = node.id, .address = node.address};
   }
-  const ClusterView view = session.get_operator().wait_for_view();
   const auto old_node = std::ranges::find(view.get_nodes(), arguments.id, &NodeStatus::id);
   if (arguments.port == 0 && old_node == view.get_nodes().end())
     throw_error("replica {} is neither a member nor in cluster.toml; check --replica, or pass --port", arguments.id);
-  const Member replacement = select_replacement(
-      view, config, make_address(arguments.host, arguments.port != 0 ? arguments.port : old_node->address.port));
-  check_replacement(view, arguments.id, replacement);
-  write_replica_files(session.get_config_path(), view, arguments.id, replacement, arguments.output_directory);
+  const NewHost host{make_address(arguments.host, arguments.port != 0 ? arguments.port : old_node->address.port),
+                     arguments.output_directory, record.has_started_with_two_voters()};
+  const std::vector<StateMachineType> types = get_built_in_types();
+  const Member replacement = add_replacement(session.get_operator(), session.get_config_path(),
+                                             find_state_machine_type(config, types), arguments.id, host);
   if (!view.is_working(replacement.id)) {
     log_message(LogLevel::kInfo, "copy {} to {}, and run there: flatlog serve --config cluster.toml --replica {}",
                 arguments.output_directory.string(), arguments.host, replacement.id);
@@ -72,8 +75,13 @@ Member prepare_replacement(AdminSession& session, const OperationArguments& argu
 }
 
 void run_replace(AdminSession& session, const OperationArguments& arguments) {
-  const Member replacement = prepare_replacement(session, arguments);
-  replace_voter(session.get_operator(), arguments.id, replacement);
+  const ClusterView view = session.get_operator().wait_for_view();
+  const ExchangeRecord record(
+      session.get_config_path(), session.get_config().cluster_id,
+      fmt::format("replace {} {} {} {}", arguments.id, arguments.replacement_id, arguments.host, arguments.port), view);
+  const Member replacement = prepare_replacement(session, arguments, view, record);
+  replace_voter(session.get_operator(), arguments.id, replacement, record.has_started_with_two_voters());
+  record.remove_file();
   session.print_result(
       {{"replica", replacement.id}, {"removed_replica", arguments.id}},
       fmt::format("Replica {} is a voter. Replica {} is removed; stop it and delete its data directory.",
@@ -81,7 +89,13 @@ void run_replace(AdminSession& session, const OperationArguments& arguments) {
 }
 
 void run_switch_site(AdminSession& session, const OperationArguments& arguments) {
-  const ClusterView view = switch_site(session.get_operator(), arguments.site_switch);
+  SiteSwitch options = arguments.site_switch;
+  const ExchangeRecord record(session.get_config_path(), session.get_config().cluster_id,
+                              fmt::format("switch-site {} {}", options.target_site, options.source_site),
+                              session.get_operator().wait_for_view());
+  options.has_started_with_two_voters = record.has_started_with_two_voters();
+  const ClusterView view = switch_site(session.get_operator(), options);
+  record.remove_file();
   session.print_result({{"voters", view.list_voters()}, {"leader_id", view.get_leader().id}},
                        fmt::format("The voters are {}, and replica {} is the leader. Stop the removed replicas, and "
                                    "delete their data directories.",

@@ -5,6 +5,7 @@
 #include <cstdio>
 
 #include "base/check.h"
+#include "base/logging.h"
 #include "cli/built_in_types.h"
 #include "cli/cluster_connection.h"
 #include "cli/commands.h"
@@ -14,6 +15,7 @@
 #include "cli/status_health.h"
 #include "cli/status_sites.h"
 #include "config/config_keys.h"
+#include "operations/config_differences.h"
 #include "protocol/table_usage.h"
 
 namespace flatlog {
@@ -218,6 +220,13 @@ void run_status(const StatusArguments& arguments) {
                                  : fetch_statuses();
   const ClusterView view = fetch_view(nodes);
   print_report(arguments, view);
+  if (view.get_serving_leader_id() != 0 && view.get_leader_node().details) {
+    log_outdated_settings(arguments.request.config_path, list_outdated_settings(view, config, nullptr));
+    for (const Member& member : list_unconfigured_members(view, config)) {
+      log_message(LogLevel::kWarning, "{} has no table for member {}", arguments.request.config_path.string(),
+                  member.id);
+    }
+  }
   if (is_waiting ? find_serving_leader(nodes) == 0 : std::ranges::none_of(nodes, has_answered)) {
     throw_error("no leader: {}", view.explain_missing_leader());
   }

@@ -107,6 +107,22 @@ ClusterView ClusterOperator::poll_views(const WaitCondition& find_obstacle, Nano
   }
 }
 
+void ClusterOperator::probe_disks() {
+  const Nanoseconds timeout_ns = std::min(kMaxRoundTimeoutNs, timeout_ns_ / 4);
+  const NodeStatuses nodes = client_.wait_for_statuses(timeout_ns, kMinStragglerTimeoutNs, find_serving_leader);
+  // The promotion of a voter is a no-op.
+  const MemberRequest request{find_serving_leader(nodes)};
+  if (request.id == 0) return;
+  const LeaderReply reply = client_.send_to_leader(RequestType::kPromoteLearner, view_bytes(request), timeout_ns);
+  if (reply.status != Status::kOk) return;
+  wait_for_view([&](const ClusterView& view) {
+    const auto& peers = view.get_leader().peers;
+    const auto* const peer = std::ranges::find_if(
+        peers, [&](const PeerStatus& each) { return is_working_member(each) && each.match_index < reply.index; });
+    return peer == peers.end() ? "" : fmt::format("replica {} has not stored index {}", peer->id, reply.index);
+  });
+}
+
 void ClusterOperator::run_steps(const std::function<bool(const ClusterView&)>& run_step) {
   for (;;) {
     try {

@@ -21,6 +21,7 @@ std::string explain_refused_drain(const ClusterView& view, ReplicaId id) {
 
 ReplicaId drain_replica(ClusterOperator& cluster, ReplicaId id, Nanoseconds duration_ns) {
   CHECK_GT(duration_ns, 0);
+  cluster.probe_disks();
   try {
     cluster.send_record(RequestType::kDrainReplica, DrainRequest{id, duration_ns});
   } catch (const RefusalError& error) {
@@ -47,6 +48,8 @@ std::vector<ReplicaId> wait_until_healthy(ClusterOperator& cluster, ReplicaId id
   const auto list_nodes = [id](const ClusterView& view) { return id == 0 ? view.list_voters() : std::vector{id}; };
   const auto is_observer = [id](const NodeConfig& node) { return node.id == id && node.is_observer; };
   std::optional<Index> index;
+  cluster.wait_for_view();
+  cluster.probe_disks();
   return list_nodes(cluster.wait_for_view([&](const ClusterView& view) {
     if (id != 0 && view.get_membership().find_member(id) == nullptr &&
         std::ranges::none_of(cluster.get_config().nodes, is_observer)) {

@@ -12,6 +12,23 @@ using ReplicaIds = std::vector<ReplicaId>;
 
 constexpr std::size_t count_tolerated_failures(std::size_t voter_count) { return (voter_count - 1) / 2; }
 
+// Returns whether going from the voters of `membership` to `final_count` tolerates fewer failures than the command
+// found.
+bool lowers_fault_tolerance(const Membership& membership, std::size_t final_count, bool has_started_with_two_voters) {
+  const std::size_t voter_count =
+      has_started_with_two_voters && membership.count_voters() == 3 ? 2 : membership.count_voters();
+  return count_tolerated_failures(final_count) < count_tolerated_failures(voter_count);
+}
+
+// Another command may have given the id of `member` to another host.
+void check_logged_address(const Membership& membership, const Member& member) {
+  const Member* logged = membership.find_member(member.id);
+  if (logged == nullptr || logged->address == member.address) return;
+  throw_error("replica {} was added with host {} and port {}, not {} and {}; give the new replica an unused id",
+              member.id, logged->address.get_host(), logged->address.port, member.address.get_host(),
+              member.address.port);
+}
+
 // Promotes `new_members`, which are ordered by id, and removes `old_ids`, in turns.
 class VoterExchange {
  public:
@@ -21,18 +38,20 @@ class VoterExchange {
   }
 
   void run_exchange() {
+    cluster_.probe_disks();
     cluster_.run_steps([this](const ClusterView& view) { return run_step(view); });
   }
 
  private:
   bool run_step(const ClusterView& first_view) {
     const Membership& membership = first_view.get_membership();
+    for (const Member& member : new_members_) check_logged_address(membership, member);
     const auto absent = std::ranges::find_if(
         new_members_, [&](const Member& member) { return membership.find_member(member.id) == nullptr; });
     // The learners catch up in parallel.
     if (absent != new_members_.end() && membership.member_count < kMaxMembers) {
-      change_member(RequestType::kAddLearner, {absent->id, absent->address}, "a learner");
-      report_skipped_spares(membership.highest_used_id, absent->id);
+      if (!add_learner(cluster_, first_view, *absent))
+        throw RefusalError(Status::kInvalidRequest, Reason::kReplicaIdUsed);
       return false;
     }
     // No voter is removed for a replica that does not work.
@@ -107,13 +126,6 @@ class VoterExchange {
         select_ids(view.list_voters(), [&](ReplicaId id) { return std::ranges::count(old_ids_, id) == 0; }));
   }
 
-  void report_skipped_spares(ReplicaId previous_id, ReplicaId added_id) const {
-    for (const NodeConfig& node : cluster_.get_config().nodes) {
-      if (node.is_observer || node.id <= previous_id || node.id >= added_id) continue;
-      log_message(LogLevel::kWarning, "spare replica {} can no longer join; give it an id above {}", node.id, added_id);
-    }
-  }
-
   void change_member(RequestType type, const MemberRequest& request, const char* outcome) {
     cluster_.send_to_leader(type, request);
     log_message(LogLevel::kInfo, "replica {} is {}", request.id, outcome);
@@ -174,7 +186,23 @@ Member select_replacement(const ClusterView& view, const Config& config, const A
   return {.id = highest_id + 1, .address = address};
 }
 
-void check_replacement(const ClusterView& view, ReplicaId old_id, const Member& replacement) {
+bool add_learner(ClusterOperator& cluster, const ClusterView& view, const Member& learner) {
+  try {
+    cluster.send_to_leader(RequestType::kAddLearner, MemberRequest{learner.id, learner.address});
+  } catch (const RefusalError& error) {
+    if (error.get_reason() != Reason::kReplicaIdUsed) throw;
+    return false;
+  }
+  log_message(LogLevel::kInfo, "replica {} is a learner", learner.id);
+  for (const NodeConfig& node : cluster.get_config().nodes) {
+    if (node.is_observer || node.id <= view.get_membership().highest_used_id || node.id >= learner.id) continue;
+    log_message(LogLevel::kWarning, "spare replica {} can no longer join; give it an id above {}", node.id, learner.id);
+  }
+  return true;
+}
+
+void check_replacement(const ClusterView& view, ReplicaId old_id, const Member& replacement,
+                       bool has_started_with_two_voters) {
   const Membership& membership = view.get_membership();
   check_membership_can_change(membership);
   if (replacement.id == old_id) {
@@ -189,14 +217,15 @@ void check_replacement(const ClusterView& view, ReplicaId old_id, const Member& 
   // A call that was interrupted after the promotion looks like one that names an unrelated voter by mistake.
   const std::size_t voter_count = membership.count_voters();
   if (membership.has_voter(old_id) && membership.has_voter(replacement.id) &&
-      count_tolerated_failures(voter_count - 1) < count_tolerated_failures(voter_count)) {
+      lowers_fault_tolerance(membership, voter_count - 1, has_started_with_two_voters)) {
     throw_error("replica {} is a voter already. If {} voters are intended, run `flatlog admin remove --replica {}`",
                 replacement.id, voter_count - 1, old_id);
   }
 }
 
-void replace_voter(ClusterOperator& cluster, ReplicaId old_id, const Member& replacement) {
-  check_replacement(cluster.wait_for_view(), old_id, replacement);
+void replace_voter(ClusterOperator& cluster, ReplicaId old_id, const Member& replacement,
+                   bool has_started_with_two_voters) {
+  check_replacement(cluster.wait_for_view(), old_id, replacement, has_started_with_two_voters);
   VoterExchange(cluster, {replacement}, {old_id}).run_exchange();
 }
 
@@ -224,7 +253,7 @@ ClusterView switch_site(ClusterOperator& cluster, const SiteSwitch& options) {
   }
   if (final_count > kMaxVoters)
     throw_error("that would make {} voters, above the limit of {}; omit some tables", final_count, kMaxVoters);
-  if (count_tolerated_failures(final_count) < count_tolerated_failures(membership.count_voters()) &&
+  if (lowers_fault_tolerance(membership, final_count, options.has_started_with_two_voters) &&
       !options.allows_lower_fault_tolerance) {
     throw_error("that would leave {} of now {} voters; add replicas to site {}, or pass --allow-fewer-voters",
                 final_count, membership.count_voters(), options.target_site);

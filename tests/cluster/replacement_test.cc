@@ -1,9 +1,118 @@
 // `admin replace` and `admin drain` on real processes.
+#include <list>
+#include <set>
+
 #include "cluster/deposit_load.h"
 #include "config/config_file.h"
 
 namespace flatlog::cluster_test {
 namespace {
+
+// An operator's machine, with its own copy of cluster.toml as that is at the construction.
+class OperatorHost {
+ public:
+  explicit OperatorHost(const TestCluster& cluster) : base_port_(cluster.get_node(1).address.port) {
+    std::filesystem::copy_file(cluster.get_config_path(), get_config_path());
+  }
+
+  [[nodiscard]] std::filesystem::path get_config_path() const { return directory_.get_path() / kConfigFileName; }
+  [[nodiscard]] std::filesystem::path get_output_path(ReplicaId old_id) const {
+    return directory_.get_path() / fmt::format("successor-{}", old_id) / kConfigFileName;
+  }
+
+  [[nodiscard]] Arguments make_arguments(Arguments arguments) const {
+    arguments.insert(arguments.end(), {"--config", get_config_path()});
+    return arguments;
+  }
+  [[nodiscard]] Arguments make_replacement(ReplicaId old_id) const {
+    return make_arguments({"admin", "replace", "--replica", std::to_string(old_id), "--host", "127.0.0.1", "--port",
+                           std::to_string(base_port_ + 10 + old_id), "--output",
+                           get_output_path(old_id).parent_path()});
+  }
+
+  // Runs `admin replace`, and the new replica with the file that it writes.
+  void replace_voter(ReplicaId old_id, ReplicaId new_id) {
+    FlatlogProcess command(make_replacement(old_id));
+    wait_until("the new replica's file", [&] { return std::filesystem::exists(get_output_path(old_id)); });
+    replicas_.emplace_back(
+        Arguments{"serve", "--config", get_output_path(old_id), "--replica", std::to_string(new_id)});
+    EXPECT_THAT(command.wait_for_result(), Succeeds());
+  }
+
+ private:
+  int base_port_;
+  TemporaryDirectory directory_;
+  std::list<FlatlogProcess> replicas_;
+};
+
+TEST(ReplacementTest, WritesTheClustersCapacitiesAndEachMembersOwnTable) {
+  TestCluster cluster({.overrides = {"replica.1.leader_priority=0"}});
+  OperatorHost host(cluster);
+  const OperatorHost outdated_host(cluster);
+  cluster.set_key("max_accounts", "54321");
+  cluster.start_cluster();
+  const Arguments status = outdated_host.make_arguments({"status", "--wait-ms", "60000"});
+  wait_until("status names the capacity", [&] { return run_flatlog(status).error.find("54321") != std::string::npos; });
+
+  host.replace_voter(1, 4);
+  EXPECT_EQ(load_config(host.get_output_path(1)).state_machine_options.at("max_accounts"), 54321);
+  EXPECT_THAT(run_flatlog(outdated_host.make_replacement(2)), FailsWith("has no [[replica]] table for member 4"));
+  wait_until("status names the member",
+             [&] { return run_flatlog(status).error.find("no table for member 4") != std::string::npos; });
+  host.replace_voter(2, 5);
+  EXPECT_EQ(load_config(host.get_output_path(2)).get_node(4).leader_priority, 0);
+
+  const CommandResult permission =
+      run_flatlog(outdated_host.make_arguments({"admin", "allow-bare-majority", "--timeout-ms", "60000", "--json"}));
+  EXPECT_THAT(permission.parse_json().at("replicas").get<std::vector<int>>(), testing::IsSupersetOf({3, 4, 5}));
+}
+
+TEST(ReplacementTest, WritesNoFileForAnIdBeforeTheClusterHasAssignedIt) {
+  TestCluster cluster;
+  const OperatorHost host(cluster);
+  cluster.start_cluster();
+  FlatlogProcess first(host.make_replacement(1));
+  FlatlogProcess second(host.make_replacement(2));
+  std::set<ReplicaId> new_ids;
+  for (const ReplicaId old_id : {1, 2}) {
+    wait_until("the new replica's file", [&] { return std::filesystem::exists(host.get_output_path(old_id)); });
+    new_ids.insert(load_config(host.get_output_path(old_id)).nodes.back().id);
+  }
+  EXPECT_THAT(new_ids, testing::ElementsAre(4, 5));
+}
+
+TEST(ReplacementTest, ResumesWithTwoVotersAfterThePromotion) {
+  TestCluster cluster({.replica_count = 2});
+  cluster.start_cluster();
+  cluster.configure_new_replica(3);
+  const Arguments arguments = {"admin", "replace", "--replica", "1", "--with", "3"};
+  {
+    Arguments first_arguments = arguments;
+    first_arguments.insert(first_arguments.end(), {"--config", cluster.get_config_path()});
+    const FlatlogProcess interrupted(first_arguments);
+    wait_until("the learner's addition", [&] { return cluster.get_status().value("learners", Json()) == Json({3}); });
+  }
+  const FlatlogProcess replica({"serve", "--config", cluster.get_config_path(), "--replica", "3"});
+  wait_until("the promotion",
+             [&] { return cluster.run_command({"admin", "promote", "--replica", "3"}).exit_status == 0; });
+  wait_until("three voters", [&] { return cluster.get_status().value("voters", Json()) == Json({1, 2, 3}); });
+  EXPECT_THAT(cluster.run_command({"admin", "replace", "--replica", "2", "--with", "3"}),
+              FailsWith("is a voter already"));
+  EXPECT_EQ(cluster.run_request(arguments).at("removed_replica"), 1);
+}
+
+TEST(ReplacementTest, FormatRefusesARunningClusterWithOnlyTheNodesCertificate) {
+  TestCluster cluster({.init_arguments = {"--tls"}});
+  cluster.start_cluster();
+  cluster.reboot_node(3);
+  const OperatorHost host(cluster);
+  const std::filesystem::path tls_directory = host.get_config_path().parent_path() / "tls";
+  std::filesystem::create_directory(tls_directory);
+  for (const char* name : {"ca.pem", "node-3.pem", "node-3.key"})
+    std::filesystem::copy(cluster.get_directory() / "tls" / name, tls_directory);
+  EXPECT_THAT(run_flatlog(host.make_arguments({"format", "--replica", "3"})),
+              FailsWith("belongs to a running cluster"));
+}
 
 TEST(ReplacementTest, WritesTheFilesOfANewHostAndResumes) {
   TestCluster cluster({.init_arguments = {"--tls"}});

@@ -8,6 +8,13 @@ constexpr Nanoseconds kMaxBareMajorityDurationNs = 24 * 3600 * kSecond;
 constexpr Nanoseconds kMaxDrainDurationNs = kSecond * 3600 * 24 * 365;
 constexpr std::uint8_t kOperatorRecordFeatureLevel = 3;
 
+bool has_other_drained_voter(const Membership& membership, const DrainLeases& leases, Nanoseconds log_time_ns,
+                             ReplicaId id) {
+  return std::ranges::any_of(membership.get_members(), [&](const Member& member) {
+    return member.id != id && member.is_voter != 0 && is_drained(leases, member.id, log_time_ns);
+  });
+}
+
 }  // namespace
 
 void Admission::refuse_request(const Requester& requester, Reason reason) {
@@ -68,23 +75,26 @@ Reason Admission::check_removal_beside_drains(ReplicaId id) const {
   const Membership& membership = log_.get_membership();
   if (!membership.has_voter(id)) return Reason::kNone;
   if (has_unapplied_operator_record()) return Reason::kChangeInProgress;
-  const bool has_other_drain = std::ranges::any_of(membership.get_members(), [&](const Member& member) {
-    return member.id != id && member.is_voter != 0 &&
-           is_drained(state_.get_operator_records().get_drain_leases(), member.id, raft_.get_log_time_ns());
-  });
-  return !has_other_drain || has_available_voters(id, (membership.count_voters() - 1) / 2 + 1)
+  const DrainLeases& leases = state_.get_operator_records().get_drain_leases();
+  return !has_other_drained_voter(membership, leases, raft_.get_log_time_ns(), id) ||
+                 has_available_voters(id, (membership.count_voters() - 1) / 2 + 1)
              ? Reason::kNone
              : Reason::kReplicaNotCaughtUp;
 }
 
-// A drained learner may be stopped at any time, and its promotion can raise the quorum.
+// A drained member may be stopped at any time, and a promotion can raise the quorum. Raft checks that the learner
+// works.
 Reason Admission::check_promotion_beside_drains(ReplicaId id) const {
   const Membership& membership = log_.get_membership();
   if (membership.find_member(id) == nullptr || membership.has_voter(id)) return Reason::kNone;
   if (has_unapplied_operator_record()) return Reason::kChangeInProgress;
-  if (!is_drained(state_.get_operator_records().get_drain_leases(), id, raft_.get_log_time_ns())) return Reason::kNone;
-  return has_available_voters(id, (membership.count_voters() + 1) / 2 + 1) ? Reason::kNone
-                                                                           : Reason::kReplicaNotCaughtUp;
+  const DrainLeases& leases = state_.get_operator_records().get_drain_leases();
+  const bool is_learner_drained = is_drained(leases, id, raft_.get_log_time_ns());
+  if (!is_learner_drained && !has_other_drained_voter(membership, leases, raft_.get_log_time_ns(), id))
+    return Reason::kNone;
+  const std::size_t quorum_size = ((membership.count_voters() + 1) / 2) + 1;
+  return has_available_voters(id, is_learner_drained ? quorum_size : quorum_size - 1) ? Reason::kNone
+                                                                                      : Reason::kReplicaNotCaughtUp;
 }
 
 void Admission::admit_drain_request(const Requester& requester, const DrainRequest& request) {

@@ -156,6 +156,54 @@ TEST_F(OperationsScenario, DrainedLearnerIsPromotedOnlyIfTheOthersRemainAMajorit
   EXPECT_TRUE(send_member_request(1, RequestType::kPromoteLearner, 4).is_ok());
 }
 
+TEST_F(OperationsScenario, PromotionDoesNotCountADrainedVoter) {
+  start_cluster({.replica_count = 3, .spare_count = 1});
+  start_nodes({4});
+  EXPECT_TRUE(send_member_request(1, RequestType::kAddLearner, 4).is_ok());
+  converge_cluster();
+  EXPECT_EQ(run_operation(make_drain(3)), "");
+  crash_nodes({2});
+  advance_time(kSecond);
+  EXPECT_EQ(send_member_request(1, RequestType::kPromoteLearner, 4).header.reason, Reason::kReplicaNotCaughtUp);
+  start_nodes({2});
+  converge_cluster();
+  advance_time(kSecond);
+  EXPECT_TRUE(send_member_request(1, RequestType::kPromoteLearner, 4).is_ok());
+}
+
+TEST_F(OperationsScenario, GuardsDoNotCountAStalledDiskOfAnIdleCluster) {
+  const Operation wait_for_health = [](ClusterOperator& cluster) { wait_until_healthy(cluster, 0); };
+  for (const auto& [operation, error] :
+       {std::pair(make_drain(2), "voter 3 is not working"), std::pair(wait_for_health, "replica 3 lags")}) {
+    start_cluster({.replica_count = 3});
+    advance_time(3 * kSecond);
+    stall_disks({3}, kHour);
+    advance_time(3 * kSecond);
+    EXPECT_THAT(run_operation(operation, 5 * kSecond), HasSubstr(error));
+    EXPECT_EQ(run_operation(make_drain(3)), "");
+  }
+}
+
+TEST_F(OperationsScenario, SurvivorWithAStalledDiskReportsTheLostMajority) {
+  start_cluster();
+  stall_disks({2}, kHour);
+  commit_commands(3);
+  advance_time(kSecond);
+  crash_nodes({3, 4, 5});
+  advance_time(5 * kSecond);
+  for (const ReplicaId id : {1, 2}) EXPECT_STREQ(get_name(get_status(id).wait_reason), "no_majority");
+}
+
+TEST_F(OperationsScenario, ReplacementRefusesAnIdThatAnotherHostHas) {
+  start_cluster({.replica_count = 3, .spare_count = 2});
+  start_nodes({4});
+  EXPECT_TRUE(send_member_request(1, RequestType::kAddLearner, 4).is_ok());
+  const Member other_host{4, 0, get_cluster().get_config().get_node(5).address};
+  EXPECT_THAT(run_operation([&](ClusterOperator& cluster) { replace_voter(cluster, 2, other_host); }),
+              HasSubstr("replica 4 was added with host"));
+  EXPECT_TRUE(get_status(1).membership.has_voter(2));
+}
+
 TEST_F(OperationsScenario, OutdatedVoterThatReachesOnlyRemovedReplicasReportsNoElection) {
   start_cluster();
   get_history().set_min_quorum_size(2);
