@@ -58,6 +58,11 @@ std::vector<ExternalBalance> AccountTable::list_balances(const ExternalBalances&
   return list;
 }
 
+// Writes the accounts in creation order, and from version 3 on the external balances that are not 0. The columns:
+// - An account of version 1 or 2: id, available.
+// - From version 3 on: id, posted + 2^63 - 1, held, credit_limit, version, currency, status. Version 4 adds the index
+//   at which a restricted sender last took funds, or 0.
+// - An external balance: currency, its low and its high 64 bits.
 void AccountTable::save_snapshot(SnapshotView& view, SnapshotOutput& output, StateMachineVersion version,
                                  HeldSum& held_sum) const {
   const std::size_t account_count = view.read_value(account_count_);

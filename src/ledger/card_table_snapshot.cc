@@ -1,4 +1,12 @@
-// The snapshot format of CardTable. docs/internals/ledger-tables.md specifies it.
+// The snapshot format of CardTable, from version 3 on. These u64 values precede it: the fingerprint's secret (from
+// version 4 on), the window's start, the lag in seconds, the count of forgotten ranges, and the first and last origin
+// time of each. The tables, in order, with their columns:
+// - The holds and batches, in list order. A hold: hold_id low and high, remaining, captured, account's rank,
+//   deadline_s. A batch: the next row's id low and high, applied_sum, declined_sum, 2^31 + declined_count, deadline_s.
+// - The outcomes, first recorded first: the folded id's low word plus 40 bits of the fingerprint, its high word,
+//   origin_time_s, the fingerprint's other 37 bits, code (plus 32 if version 4 recorded it), applied_amount, index
+//   modulo 2^52.
+// - From version 4 on, the deferred outcomes, with the same columns.
 #include <fmt/core.h>
 
 #include "ledger/card_table.h"

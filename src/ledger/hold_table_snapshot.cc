@@ -1,4 +1,15 @@
-// The snapshot formats of HoldTable. docs/internals/ledger-tables.md specifies them.
+// The snapshot formats of HoldTable. The tables, in order, with their columns:
+// - From version 2 on, the shared watermark (u64), and the sources in slot order:
+//   (1 + highest time / 2^40) * 2^40 + source, watermark.
+// - The open holds: id low, id high, amount, account's rank, deadline_ns; from version 2 on, 1 if it is time-ordered.
+// - In version 1, the closed holds, oldest first: id low, id high, closing time in ms * 8 + state.
+// - From version 2 on, the permanent ids and then the remembered time-ordered ids, each oldest first: id low, id high,
+//   account_id, amount, state, value.
+//
+// In the last two tables, the state is a hold's state, 1 for a converted hold, 6 for a declined hold or 7 for a
+// deposit, and the value is a settle's debit or the result code. A hold that version 1 closed has its state plus 8, and
+// its closing time in ms. For a time-ordered id, id low is its source's slot, or 65,536 plus the source if it has none,
+// and the deadline is deadline_ns - id high + 2^63.
 #include <fmt/core.h>
 
 #include <atomic>

@@ -1,4 +1,9 @@
-// The snapshot format of PackedTable. docs/internals/ledger-tables.md specifies it.
+// The snapshot format of PackedTable. It starts with the number of layers, of 2^20 addresses each, that were ever used
+// (u64). If that is not 0, there follow a time (u64) that is at most 2^22 - 1 s before every deadline, one column with
+// each partition's first free position, and two tables for every 4,096 addresses. In both, the first column is a row's
+// offset among the 4,096 minus its rank in the table. The other columns:
+// - The free rows whose next free position is not the following one: the difference minus 1, modulo 65,536.
+// - The used rows: bits 16 to 79 of the packed id, its other 13 bits, the account's rank, remaining, deadline_s.
 #include <fmt/core.h>
 
 #include <vector>
