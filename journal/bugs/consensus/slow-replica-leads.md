@@ -17,4 +17,7 @@ transfer to one with a backlog, and hands over if it has one itself. A transfer 
 **Cost.** A slow leader refuses commands while it answers its backlog ([since removed](slow-leader-transfer-stops-commits.md)). A slow replica can still win an election, and then hands over
 after `disk_stall_timeout_ms`.
 
+**Without a fast majority.** The leader still answers its backlog before it transfers, but overload control now keeps that backlog short. With one voter
+of three stopped, a leader that took 1 ms per command and 8,500 commands/s offered, the longest gap between results was 0.15 s in one run of 14 s.
+
 **Tests.** `ApplyBacklogTest`.
