@@ -16,6 +16,12 @@ groups:
         annotations:
           summary: A node does not answer scrapes.
           description: Read its log, and start it again.
+      - alert: FlatlogNodeRestarting
+        expr: changes(flatlog_start_timestamp_seconds{job=~"flatlog.*"}[15m]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: A node has restarted three times within 15 minutes.
+          description: Its log names the cause of each exit. Every start resets its other alerts.
       - alert: FlatlogNodeNotReady
         expr: flatlog_ready == 0
         for: 5m

@@ -475,3 +475,15 @@ tests:
             exp_annotations:
               summary: Commits stalled for at least 5 ms, with the cause leader_change.
               description: flatlog stalls lists the time, the length and the replicas.
+  - interval: 15s
+    input_series:
+      - {series: 'flatlog_start_timestamp_seconds{job="flatlog",instance="a"}', values: 1 15 30x2 75+15x40}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: FlatlogNodeRestarting}
+      - eval_time: 2m
+        alertname: FlatlogNodeRestarting
+        exp_alerts:
+          - exp_labels: {job: flatlog, instance: a, severity: warning}
+            exp_annotations:
+              summary: A node has restarted three times within 15 minutes.
+              description: Its log names the cause of each exit. Every start resets its other alerts.

@@ -5,8 +5,10 @@
 #include <algorithm>
 
 #include "base/metrics_writer.h"
+#include "client/process_metrics.h"
 #include "client/status_values.h"
 #include "protocol/table_usage.h"
+#include "tls/certificates.h"
 
 namespace flatlog {
 namespace {
@@ -223,12 +225,7 @@ void add_host_metrics(MetricsWriter& writer, const ReplicaMetrics& metrics) {
   writer.add_counter("snapshots_aborted_total", metrics.details.aborted_snapshot_count,
                      "Saves that began again because of too many before-images.");
   writer.add_gauge("snapshot_size_bytes", metrics.details.snapshot_size_bytes, "The size of the newest snapshot.");
-  writer.start_family("certificate_expiry_timestamp_seconds", "gauge",
-                      "When the node's certificate, its CA, or the earliest of its clients' certificates expires.");
-  for (const NamedCertificate& certificate : list_certificates(metrics.status.id, metrics.details)) {
-    writer.add_sample(format_label("kind", certificate.kind) + "," + format_label("name", certificate.name),
-                      certificate.expiry_s);
-  }
+  add_certificate_metrics(writer, get_node_certificate_name(metrics.status.id), metrics.details.host.certificates);
 }
 
 void add_archive_metrics(MetricsWriter& writer, const StatusDetails& details) {
@@ -278,6 +275,7 @@ std::string format_metrics(const ReplicaMetrics& metrics, const NodeConfig& node
   MetricsWriter writer;
   const ReplicaStatus& status = metrics.status;
   writer.add_gauge("ready", is_node_ready(metrics), "1 if /readyz succeeds.");
+  add_start_time_metric(writer);
   if (status.id == 0) return writer.get_text();
   add_consensus_metrics(writer, status, node);
   add_handover_metrics(writer, metrics.details.handover);

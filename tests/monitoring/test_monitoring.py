@@ -6,6 +6,7 @@ import re
 import signal
 import subprocess
 import tempfile
+import time
 import tomllib
 import urllib.parse
 import urllib.request
@@ -152,6 +153,17 @@ def test_setting_on_which_the_members_disagree_is_reported(deployment):
     cluster.start_nodes([3])
     assert deployment.wait_for_alert("FlatlogSettingsDiffer")["key"] == "default_hold_timeout_ms"
     deployment.wait_for_warning("default_hold_timeout_ms=604800000 is in force, but the files have 5 on node 3;")
+
+
+def test_restart_loop_is_reported(deployment):
+    assert "FlatlogNodeRestarting" not in deployment.get_active_alerts()
+    wait_until(lambda: len(deployment.run_query("flatlog_start_timestamp_seconds")) == 4)
+    for _ in range(3):
+        restart_time_s = time.time()
+        deployment.cluster.stop_nodes([4])
+        deployment.cluster.start_nodes([4])
+        wait_until(lambda: deployment.run_query(f"flatlog_start_timestamp_seconds > {restart_time_s}"))
+    deployment.wait_for_alert("FlatlogNodeRestarting")
 
 
 def test_stopped_archiver_is_reported_once_the_log_wraps(deployment):
