@@ -42,7 +42,8 @@ enum class Status : std::uint8_t {
   kInvalidRequest = 6,
 };
 
-// The cause of kBusy or kInvalidRequest.
+// The cause of kBusy or kInvalidRequest. A command with kOutcomeUnknown can have one of the last two: it was applied
+// but has no result, or an operator has skipped it.
 enum class Reason : std::uint8_t {
   kNone = 0,
   kRingFull = 1,
@@ -68,6 +69,7 @@ enum class Reason : std::uint8_t {
   kUpgradeIncomplete = 30,
   kRevocationsFull = 31,
   kResultTooLarge = 32,
+  kCommandSkipped = 33,
 };
 
 // What a client's certificate must grant for a command. See StateMachineType::get_required_role.

@@ -63,17 +63,19 @@ bool has_capacity_for(const ReplicatedState& state, const ClusterSettings& setti
 }  // namespace
 
 GrowingState::Instance::Instance(const StateMachineType& type, const StateMachineOptions& options,
-                                 const ClusterSettings& capacities, PageSize page_size)
+                                 const ClusterSettings& capacities, PageSize page_size,
+                                 const std::vector<SessionCommandId>& skipped_commands)
     : state(type, make_options(type, options, capacities.state_machine),
-            {capacities.max_sessions, capacities.max_window_slots}, arena) {
+            {capacities.max_sessions, capacities.max_window_slots}, arena, skipped_commands) {
   state.throw_on_divergence();
   arena.shrink_address_space();
   if (page_size == PageSize::kHuge) arena.request_huge_pages();
 }
 
-GrowingState::GrowingState(const StateMachineType& type, PageSize page_size, const StateMachineOptions& options)
+GrowingState::GrowingState(const StateMachineType& type, PageSize page_size, const Config& config)
     : type_(type),
-      options_(select_unnamed_options(type, options)),
+      options_(select_unnamed_options(type, config.state_machine_options)),
+      skipped_commands_(config.skipped_commands),
       page_size_(page_size),
       instance_(create_instance(kInitialCapacities)) {}
 

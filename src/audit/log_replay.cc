@@ -35,9 +35,7 @@ std::optional<Index> find_snapshot(EntryStream stream) {
 
 LogReplay::LogReplay(AuditSource source, const StateMachineType& type, PageSize page_size)
     : source_(std::move(source)),
-      state_(
-          type, page_size,
-          source_.config_path.empty() ? StateMachineOptions() : load_config(source_.config_path).state_machine_options),
+      state_(type, page_size, source_.config_path.empty() ? Config() : load_config(source_.config_path)),
       access_(source_.config_path, source_.archive_directories, source_.certificate_name, source_.node_id,
               source_.unavailable_timeout_ns) {
   check_state_machine(access_.get_state_machine_name(), type);

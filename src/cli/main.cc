@@ -2,6 +2,7 @@
 
 #include "cli/command_line.h"
 #include "cli/commands.h"
+#include "cli/skip_command.h"
 
 namespace flatlog {
 namespace {
@@ -23,6 +24,7 @@ void add_commands(CLI::App& app) {
   add_events_command(app);
   add_history_command(app);
   add_admin_command(app);
+  add_skip_subcommand(*app.get_subcommand("admin"));
   add_inspect_command(app);
   add_backup_command(app);
   add_archive_command(app);

@@ -458,6 +458,10 @@ bool ClientSession::handle_reply(ReplyHeader header, Bytes payload, Nanoseconds 
   if (header.status > Status::kInvalidRequest) return false;
   // The certificate was replaced by one with another subject, so the session is of no further use.
   if (header.reason == Reason::kSessionOfOtherIdentity) header.status = Status::kSessionExpired;
+  // The command was applied, and a retry would get the same reply.
+  if (header.status == Status::kOutcomeUnknown && header.reason == Reason::kResultTooLarge) {
+    header.status = Status::kResultDiscarded;
+  }
   if (needs_other_leader(header.status)) {
     is_draining_ = true;
     context_.tracker.report_not_leader(transport_.get_active_slot_index(), context_.now_ns);
@@ -606,7 +610,9 @@ void ClientSession::finish_request(Request& request) {
   Completion& completion = request.completion;
   if (is_outcome_unknown(request)) {
     completion.status = Status::kOutcomeUnknown;
-    completion.reason = Reason::kNone;
+    if (completion.reason != Reason::kResultTooLarge && completion.reason != Reason::kCommandSkipped) {
+      completion.reason = Reason::kNone;
+    }
   }
   if (first_unsent_ == &request) first_unsent_ = requests_.get_next(request);
   get_window(completion.is_query).remove_request(completion.sequence);

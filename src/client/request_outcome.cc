@@ -28,7 +28,8 @@ void record_reply(Request& request, const ReplyHeader& header, Bytes payload) {
     completion.has_conflicting_reply |= !completion.is_query && conflicts_with_result(completion, header, payload);
     return;
   }
-  request.attempts.may_be_appended |= header.status == Status::kOutcomeUnknown;
+  request.attempts.may_be_appended |=
+      header.status == Status::kOutcomeUnknown || header.reason == Reason::kResultTooLarge;
   completion.status = needs_other_leader(header.status) ? Status::kNotLeader : header.status;
   completion.reason = header.reason;
   completion.timing = {header.read_time_ns, header.append_delay_ns, header.commit_delay_ns, header.send_delay_ns};

@@ -13,6 +13,7 @@
 #include "protocol/membership.h"
 #include "protocol/placement.h"
 #include "protocol/replication_mode.h"
+#include "protocol/session_command_id.h"
 
 namespace flatlog {
 
@@ -57,7 +58,8 @@ struct Config {
   ClusterId cluster_id = 0;
   std::vector<NodeConfig> nodes;  // Replicas and observers.
   std::string state_machine = "ledger";
-  StateMachineOptions state_machine_options;  // Only the keys that the file sets.
+  StateMachineOptions state_machine_options;       // Only the keys that the file sets.
+  std::vector<SessionCommandId> skipped_commands;  // Committed, but never passed to apply_command.
 
   bool insecure = false;
   bool fault_injection = false;

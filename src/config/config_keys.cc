@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <charconv>
 #include <limits>
 #include <ranges>
 #include <sstream>
@@ -160,6 +161,34 @@ KeyCodec<NodeConfig> make_node_host_codec() {
           [](const NodeConfig& node) { return quote_string(std::string(node.address.get_host())); }};
 }
 
+// An id is a string, because a session id can exceed the integers of TOML.
+SessionCommandId read_command_id(const toml::node& value) {
+  const std::string text = value.value_exact<std::string>().value_or("");
+  const char* end = text.data() + text.size();
+  SessionCommandId id;
+  const char* separator = std::from_chars(text.data(), end, id.session_id).ptr;
+  if (*separator != ':' || std::from_chars(separator + 1, end, id.sequence).ptr != end || id.session_id == 0 ||
+      id.sequence == 0) {
+    throw_error(R"(each element must have the form "SESSION_ID:SEQUENCE", with two positive integers)");
+  }
+  return id;
+}
+
+KeyCodec<Config> make_skipped_commands_codec() {
+  return {[](Config& config, const toml::node& value) {
+            if (!value.is_array()) throw_error(R"(must be an array of strings, such as ["1048577:12"])");
+            config.skipped_commands.clear();
+            for (const toml::node& element : *value.as_array())
+              config.skipped_commands.push_back(read_command_id(element));
+          },
+          [](const Config& config) {
+            const auto format_id = [](const SessionCommandId& id) {
+              return fmt::format(R"("{}:{}")", id.session_id, id.sequence);
+            };
+            return fmt::format("[{}]", fmt::join(config.skipped_commands | std::views::transform(format_id), ", "));
+          }};
+}
+
 // clang-format off
 std::vector<Key<Config>> make_cluster_keys() {
   return {
@@ -167,6 +196,8 @@ std::vector<Key<Config>> make_cluster_keys() {
      "Checked on every connection, certificate and data directory. Never change it."},
     {"state_machine", make_string_codec(FIELD(state_machine), read_state_machine_name),
      R"("ledger", "sequencer", or the name of an embedded one. Its options are in the table of that name.)"},
+    {"skipped_commands", make_skipped_commands_codec(),
+     "Committed commands that are not applied, because they stop every replica. See `flatlog admin skip-command`.", true},
 
     {"tls", make_boolean_codec(FIELD(tls.is_enabled)),
      "Mutual TLS 1.3 on all connections."},

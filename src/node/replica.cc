@@ -50,6 +50,8 @@ std::uint64_t compute_build_id(const Config& config, ReplicaId id, const StateMa
     if (std::ranges::count(type.capacity_names, key) + std::ranges::count(type.parameter_names, key) > 0) continue;
     build_id = compute_checksum(view_bytes(value), compute_checksum(std::as_bytes(std::span(key)), build_id));
   }
+  for (const SessionCommandId& command_id : config.skipped_commands)
+    build_id = compute_checksum(view_bytes(command_id), build_id);
   return std::max<std::uint64_t>(compute_checksum(view_bytes(build_id)), 1);
 }
 
@@ -90,7 +92,7 @@ struct Replica::Parts final : StatusSource {
         view{config, id,       environment.published, environment.tasks,
              ring,   *storage, environment.network,   environment.devices.clock},
         serving_state(type, config.state_machine_options, {config.max_sessions, config.max_window_slots},
-                      select_category(environment.arena, "state and sessions")),
+                      select_category(environment.arena, "state and sessions"), config.skipped_commands),
         serving_source(create_serving_source(environment)),
         background_source(serving_source ? nullptr : std::make_unique<BackgroundSource>(view, type, environment.arena)),
         peer_router(view, select_category(environment.arena, "connections and queues")),

@@ -30,7 +30,7 @@ const char* get_name(Reason reason) noexcept {
                               "window_size_out_of_range", "session_of_other_identity", "permission_denied",
                               "fault_injection_disabled", "unknown_replica", "replica_id_used", "replica_not_caught_up",
                               "member_count_out_of_range", "query_failed", "learner_certificate", "upgrade_incomplete",
-                              "revocations_full", "result_too_large"},
+                              "revocations_full", "result_too_large", "command_skipped"},
                    static_cast<std::size_t>(Reason::kMalformedFrame));
 }
 

@@ -38,12 +38,6 @@ void check_capacity(std::string_view name, std::uint64_t logged_value, std::uint
               logged_value, local_value);
 }
 
-void check_result_size(std::size_t size_bytes) {
-  if (size_bytes <= kMaxResultBytes) [[likely]]
-    return;
-  throw_error("it returned a result size of {} bytes, above kMaxResultBytes={}", size_bytes, kMaxResultBytes);
-}
-
 std::string describe_current_exception() {
   try {
     throw;
@@ -57,10 +51,12 @@ std::string describe_current_exception() {
 }  // namespace
 
 ReplicatedState::ReplicatedState(const StateMachineType& type, const StateMachineOptions& options,
-                                 const StateLimits& limits, Arena& arena)
+                                 const StateLimits& limits, Arena& arena,
+                                 std::vector<SessionCommandId> skipped_commands)
     : type_(type),
       state_machine_(type.create(merge_options(type, options), arena)),
       table_machine_(dynamic_cast<TableStateMachine*>(state_machine_.get())),
+      skipped_commands_(std::move(skipped_commands)),
       tables_(arena),
       sessions_(tables_, arena, limits.max_sessions, limits.max_window_slots),
       operator_records_(tables_),
@@ -84,18 +80,23 @@ inline void ReplicatedState::advance_time(const EntryHeader& header) {
   try {
     if (version_ != 0) state_machine_->advance_time(header.timestamp_ns);
   } catch (...) {
-    throw_apply_failure(header, "advance_time");
+    throw_timer_failure(header);
   }
 }
 
-inline std::size_t ReplicatedState::execute_command(const EntryHeader& header, Bytes command, ResultBuffer result) {
+inline ResultHeader ReplicatedState::execute_command(const EntryHeader& header, Bytes command, ResultBuffer result) {
   advance_time(header);
+  for (const SessionCommandId& id : skipped_commands_) {
+    if (id == SessionCommandId{header.session_id, header.sequence}) [[unlikely]]
+      return {.failure = CommandFailure::kSkipped};
+  }
   try {
     const std::size_t size_bytes = state_machine_->apply_command(header.get_command_context(), command, result);
-    check_result_size(size_bytes);
-    return size_bytes;
+    if (size_bytes > kMaxResultBytes) [[unlikely]]
+      return {.failure = CommandFailure::kResultTooLarge};
+    return {static_cast<std::uint16_t>(size_bytes)};
   } catch (...) {
-    throw_apply_failure(header, "apply_command");
+    throw_command_failure(header);
   }
 }
 
@@ -106,7 +107,7 @@ bool ReplicatedState::can_offload_control_entry(const EntryHeader& header) {
 
 [[gnu::flatten]] void ReplicatedState::execute_entry(const EntryHeader& header, ExecutionResult& result) {
   if (header.type != EntryType::kCommand) return advance_time(header);
-  result.size_bytes = execute_command(header, EntryRing::get_payload(header), result.bytes);
+  result.header = execute_command(header, EntryRing::get_payload(header), result.bytes);
 }
 
 inline void ReplicatedState::begin_entry(const EntryHeader& header) {
@@ -142,7 +143,7 @@ inline void ReplicatedState::begin_command(const EntryHeader& header, CommandRes
   }
   CommandResult& result = results_.front();
   begin_command(entry.header, result);
-  result.outcome.result_size_bytes = execute_command(entry.header, entry.payload, result.bytes);
+  result.set_header(execute_command(entry.header, entry.payload, result.bytes));
   store_result(result);
   return 0;
 }
@@ -201,7 +202,7 @@ std::span<const CommandResult> ReplicatedState::apply_group(const EntryRing& rin
     if (header.type != EntryType::kCommand) break;
     CommandResult& result = results_[count];
     begin_command(header, result);
-    result.outcome.result_size_bytes = get_result(header, result.bytes);
+    result.set_header(get_result(header, result.bytes));
   }
   const std::span<const CommandResult> results = std::span(results_).first(count);
   for (const CommandResult& result : results) store_result(result);
@@ -226,7 +227,7 @@ std::span<const CommandResult> ReplicatedState::apply_group(const EntryRing& rin
     const ExecutionResult& result = results.front();
     results = results.subspan(1);
     store_struct(output, result.bytes);
-    return result.size_bytes;
+    return result.header;
   });
 }
 
@@ -240,19 +241,26 @@ inline void ReplicatedState::store_result(const CommandResult& result) {
   if (result.get_size_bytes() > kHalfBytes)
     std::memcpy(&slot.result[kHalfBytes], &result.bytes[kHalfBytes], kHalfBytes);
   progress_.result_checksum = compute_checksum(result.get_bytes(), progress_.result_checksum);
+  // Complemented, so that it differs from the checksum of any result.
+  if (result.has_failed()) [[unlikely]]
+    progress_.result_checksum = ~compute_checksum(view_bytes(result.outcome.failure), progress_.result_checksum);
   last_result_slot_ = &slot;
 }
 
-// The state may be partly changed, and skipping a committed entry would fork the state, so the instance must stop.
-[[gnu::noinline, gnu::cold]] void ReplicatedState::throw_apply_failure(const EntryHeader& header,
-                                                                       const char* method_name) const {
-  const std::string origin = header.type == EntryType::kCommand
-                                 ? fmt::format(" (session_id={} sequence={})", header.session_id, header.sequence)
-                                 : "";
-  std::throw_with_nested(
-      Error(fmt::format("{} of state machine \"{}\" failed at index {}{}: {}; the entry is committed, so run an "
-                        "executable that handles it",
-                        method_name, type_.name, header.index, origin, describe_current_exception())));
+[[gnu::noinline, gnu::cold]] void ReplicatedState::throw_timer_failure(const EntryHeader& header) const {
+  std::throw_with_nested(Error(fmt::format(
+      "advance_time of state machine \"{}\" failed at index {}: {}; the entry is committed, so run an executable that "
+      "handles it",
+      type_.name, header.index, describe_current_exception())));
+}
+
+// The state may be partly changed, and other instances may not fail, so this one must stop.
+[[gnu::noinline, gnu::cold]] void ReplicatedState::throw_command_failure(const EntryHeader& header) const {
+  std::throw_with_nested(Error(fmt::format(
+      "apply_command of state machine \"{0}\" failed at index {1} (session_id={2} sequence={3}): {4}; the entry is "
+      "committed, so run an executable that handles it, or, only if every replica fails there, `flatlog admin "
+      "skip-command --config FILE --session-id {2} --sequence {3}`",
+      type_.name, header.index, header.session_id, header.sequence, describe_current_exception())));
 }
 
 Nanoseconds ReplicatedState::get_query_deadline(Bytes query) const {

@@ -9,6 +9,7 @@
 #include "protocol/incarnation_table.h"
 #include "protocol/membership.h"
 #include "protocol/operator_records.h"
+#include "protocol/session_command_id.h"
 #include "protocol/term_starts.h"
 #include "session/result_checker.h"
 #include "session/session_table.h"
@@ -20,10 +21,15 @@ struct StateLimits {
   std::size_t max_window_slots = 0;
 };
 
+struct ResultHeader {
+  std::uint16_t size_bytes = 0;  // 0 after a failure.
+  CommandFailure failure = CommandFailure::kNone;
+};
+
 // What the state machine returned for one entry.
 struct ExecutionResult {
-  std::uint64_t size_bytes = 0;
-  std::array<std::byte, kMaxResultBytes> bytes{};
+  alignas(std::uint64_t) ResultHeader header;
+  alignas(std::uint64_t) std::array<std::byte, kMaxResultBytes> bytes{};
 };
 
 struct CommandResult {
@@ -33,6 +39,11 @@ struct CommandResult {
   const Session* session = nullptr;
   const WindowSlot* slot = nullptr;
 
+  void set_header(ResultHeader header) {
+    outcome.result_size_bytes = header.size_bytes;
+    outcome.failure = header.failure;
+  }
+  [[nodiscard]] bool has_failed() const { return outcome.failure != CommandFailure::kNone; }
   [[nodiscard]] std::size_t get_size_bytes() const { return outcome.result_size_bytes; }
   [[nodiscard]] Bytes get_bytes() const { return Bytes(bytes).first(get_size_bytes()); }
 };
@@ -46,11 +57,11 @@ class ReplicatedState {
 
   // `options` overrides type.default_options. Throws Error for an unknown key.
   ReplicatedState(const StateMachineType& type, const StateMachineOptions& options, const StateLimits& limits,
-                  Arena& arena);
+                  Arena& arena, std::vector<SessionCommandId> skipped_commands = {});
 
   // Applies the next committed entry. Returns the new session's id for a registration, and 0 otherwise.
   // Throws Error if the entry sets a capacity or a version that this instance lacks, or names another state machine,
-  // and if the state machine throws or exceeds its result buffer.
+  // and if the state machine throws.
   SessionId apply_entry(const Entry& entry);
   // As apply_entry for the next `max_count` entries of `ring`, and faster, but it stops before one that is not a
   // command. The results are valid until the next entry is applied. Precondition: max_count <= kPrefetchGroupSize.
@@ -177,18 +188,18 @@ class ReplicatedState {
 
   static bool can_offload_control_entry(const EntryHeader& header);
   void advance_time(const EntryHeader& header);
-  // Returns the size of the result.
-  std::size_t execute_command(const EntryHeader& header, Bytes command, ResultBuffer result);
-  // `get_result` has the header and a ResultBuffer as arguments, and returns the size of the result.
+  ResultHeader execute_command(const EntryHeader& header, Bytes command, ResultBuffer result);
+  // `get_result` has the header and a ResultBuffer as arguments, and returns a ResultHeader.
   template <typename Function>
   std::span<const CommandResult> apply_group(const EntryRing& ring, std::size_t max_count, Function get_result);
   void begin_entry(const EntryHeader& header);
-  // Sets all of `result` but its bytes and their size.
+  // Sets all of `result` but its bytes and their ResultHeader.
   void begin_command(const EntryHeader& header, CommandResult& result);
   void store_result(const CommandResult& result);
   void prefetch_group(std::size_t command_count) const;
   // Precondition: an exception is being handled.
-  [[noreturn]] void throw_apply_failure(const EntryHeader& header, const char* method_name) const;
+  [[noreturn]] void throw_timer_failure(const EntryHeader& header) const;
+  [[noreturn]] void throw_command_failure(const EntryHeader& header) const;
   SessionId apply_registration(const Entry& entry);
   void check_results(const EntryHeader& header);
   void apply_settings(const ClusterSettings& settings);
@@ -200,6 +211,7 @@ class ReplicatedState {
   std::unique_ptr<StateMachine> state_machine_;
   TableStateMachine* table_machine_;  // The same, or null.
   StateMachineVersion version_ = 0;
+  std::vector<SessionCommandId> skipped_commands_;
   mutable std::array<Bytes, kPrefetchGroupSize> prefetch_group_;  // Scratch space of the prefetches.
 
   alignas(kCacheLineBytes) TableSet tables_;

@@ -146,6 +146,9 @@ void SessionTable::load_session(SnapshotInput& input) {
   for (;;) {
     const auto outcome = read_struct<WindowSlot::Outcome>(input);
     if (outcome.index == 0) return advance_mark(session, outcome.sequence);
+    if (outcome.failure > CommandFailure::kSkipped) {
+      throw_error("snapshot has a result with failure={}; upgrade flatlog", static_cast<int>(outcome.failure));
+    }
     if (outcome.result_size_bytes > kMaxResultBytes) {
       throw_error("snapshot has result_size_bytes={}, above the limit of {}", outcome.result_size_bytes,
                   kMaxResultBytes);

@@ -14,6 +14,9 @@
 
 namespace flatlog {
 
+// Why a command has no result, or kNone.
+enum class CommandFailure : std::uint16_t { kNone, kResultTooLarge, kSkipped };
+
 // One sequence number of a session's window. With a result of up to 32 bytes it uses one cache line.
 struct alignas(kCacheLineBytes) WindowSlot {
   // Where this replica last appended a command of this slot as the leader, unless that was inside a run of commands.
@@ -24,7 +27,9 @@ struct alignas(kCacheLineBytes) WindowSlot {
     Sequence sequence = 0;
     Index index = 0;
     std::uint32_t payload_checksum = 0;
-    std::uint32_t result_size_bytes = 0;
+    std::uint16_t result_size_bytes = 0;
+    // Version 0.4 reads it as the upper half of the size, and so refuses a snapshot with a failure.
+    CommandFailure failure = CommandFailure::kNone;
   } outcome;
   std::array<std::byte, kMaxResultBytes> result{};
 

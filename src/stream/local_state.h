@@ -9,7 +9,8 @@ namespace flatlog {
 // only as it is used. `type` outlives it.
 struct LocalState {
   LocalState(const Config& config, const StateMachineType& type)
-      : state(type, get_state_machine_options(config, type), {config.max_sessions, config.max_window_slots}, arena) {
+      : state(type, get_state_machine_options(config, type), {config.max_sessions, config.max_window_slots}, arena,
+              config.skipped_commands) {
     state.throw_on_divergence();
     arena.shrink_address_space();
   }

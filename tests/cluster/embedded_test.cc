@@ -4,6 +4,7 @@
 #include <csignal>
 #include <fstream>
 #include <future>
+#include <regex>
 
 #include "cluster/test_cluster.h"
 #include "events/event_follower.h"
@@ -305,6 +306,46 @@ std::uint64_t replay_log(const EmbeddedCluster& cluster, const PaymentBuild& bui
 
 void restore_backup(const std::filesystem::path& backup, const EmbeddedCluster& target, const PaymentBuild& build) {
   restore_cluster(target.get_config_path(), {.source_directories = {backup}}, make_payment_type(build));
+}
+
+TEST(FailedCommandTest, OversizedResultIsNoRefusal) {
+  EmbeddedCluster cluster;
+  cluster.create_cluster(kVersion1);
+  BlockingClient client(cluster.get_config_path());
+  const Completion completion =
+      client.execute_command(view_bytes(PaymentStateMachine::kOversizedResultAmount), kTimeoutNs);
+  EXPECT_EQ(completion.status, Status::kOutcomeUnknown);
+  EXPECT_EQ(completion.reason, Reason::kResultTooLarge);
+  EXPECT_EQ(cluster.pay_amount(100).total, 100);
+  EXPECT_EQ(replay_log(cluster, kVersion1), 100);
+}
+
+TEST(FailedCommandTest, RemedyInTheErrorOfAThrowingCommandRestoresService) {
+  EmbeddedCluster cluster;
+  cluster.create_cluster(kVersion1);
+  ASSERT_EQ(cluster.pay_amount(800).total, 800);
+  std::smatch match;
+  std::string log;
+  {
+    Client client(cluster.get_config_path());
+    const auto loop = client.create_event_loop({});
+    const RequestOptions options{.timeout_ns = kTimeoutNs};
+    ASSERT_TRUE(loop->submit_command(loop->open_session({}), view_bytes(PaymentStateMachine::kThrowingAmount), options)
+                    .is_accepted());
+    wait_until("a replica names the remedy", [&] {
+      loop->poll(0);
+      return std::ranges::any_of(kIds, [&](ReplicaId id) {
+        log = cluster.get_servers().read_log_tail(id);
+        return std::regex_search(log, match, std::regex("--session-id ([0-9]+) --sequence ([0-9]+)`"));
+      });
+    });
+  }
+  ASSERT_EQ(
+      cluster.run_command({"admin", "skip-command", "--session-id", match[1], "--sequence", match[2]}).exit_status, 0);
+  for (const ReplicaId id : kIds) cluster.get_servers().kill_node(id);
+  cluster.start_servers(kVersion1);
+  EXPECT_EQ(cluster.pay_amount(100).total, 900);
+  EXPECT_EQ(replay_log(cluster, kVersion1), 900);
 }
 
 TEST(EmbeddedStatusTest, ShowsTheNamesOfTheStateMachine) {

@@ -18,7 +18,7 @@ from pathlib import Path
 
 import pytest
 
-SUPPORT_MODULES = {"harness", "failing_command", "memory_fault", "queueing"}
+SUPPORT_MODULES = {"harness", "memory_fault", "queueing"}
 SCRIPTS = sorted(path for path in Path(__file__).parent.glob("*/*.py") if path.stem not in SUPPORT_MODULES)
 CASE_TIMEOUT_S = 420
 TOTAL_TIMEOUT_S = 200

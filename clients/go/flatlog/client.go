@@ -165,6 +165,8 @@ func (c *Client) convertStatus(status Status, reason Reason) error {
 	switch {
 	case status == StatusOK:
 		return nil
+	case status == StatusOutcomeUnknown && reason != ReasonNone:
+		return newOutcomeUnknownError(errors.New("reason=" + reason.String()))
 	case status == StatusOutcomeUnknown || status > StatusInvalidRequest:
 		// Not wrapped: a caller that retries on ErrUnavailable must not retry this.
 		return newOutcomeUnknownError(errors.New(c.loop.DescribeCluster().Error()))

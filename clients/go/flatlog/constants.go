@@ -47,6 +47,7 @@ const (
 	ReasonUpgradeIncomplete      Reason = 30
 	ReasonRevocationsFull        Reason = 31
 	ReasonResultTooLarge         Reason = 32
+	ReasonCommandSkipped         Reason = 33
 )
 
 func (r Reason) String() string { return C.GoString(C.flatlog_get_reason_name(C.uint8_t(r))) }

@@ -147,7 +147,7 @@ class Pipeline:
 
 def _create_failure(status: Status, reason: Reason, refusal: Completion | None) -> Completion:
     """`refusal` is set if the call has expired the request."""
-    if status is Status.OUTCOME_UNKNOWN:
+    if status is Status.OUTCOME_UNKNOWN and reason is Reason.NONE:
         detail = refusal.detail if refusal else "after an attempt of unknown outcome, the retry was refused"
         return Completion(status, reason=reason, detail=detail)
     return refusal if refusal and status is Status.NOT_LEADER else Completion(status, reason=reason)

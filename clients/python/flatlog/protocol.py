@@ -20,7 +20,7 @@ class Status(IntEnum):
 
 
 class Reason(IntEnum):
-    """The cause of Status.BUSY or Status.INVALID_REQUEST on the client channel."""
+    """The cause of Status.BUSY or Status.INVALID_REQUEST, or of a command without a result."""
 
     NONE = 0
     RING_FULL = 1
@@ -41,6 +41,7 @@ class Reason(IntEnum):
     UPGRADE_INCOMPLETE = 30
     REVOCATIONS_FULL = 31
     RESULT_TOO_LARGE = 32
+    COMMAND_SKIPPED = 33
 
 
 def check_range(name: str, value: int, minimum: int, maximum: int) -> None:

@@ -16,10 +16,16 @@ void ProbeQueue::record_probe(Term term, std::uint64_t incarnation_id, const Res
   while (!probes_.empty() && probes_.front().index <= applied_index) reached_probe_ = probes_.pop();
 }
 
-bool HeldReplies::push_reply(const Requester& requester, Index index, Nanoseconds commit_time_ns, Bytes payload) {
+bool HeldReplies::push_reply(const Requester& requester, Index index, Nanoseconds commit_time_ns, Bytes payload,
+                             CommandFailure failure) {
   if (replies_.size() == capacity_) return false;
   HeldReply& reply = replies_.emplace();
-  reply = {state_.get_applied_results(), requester, index, commit_time_ns, payload.size()};
+  reply = {state_.get_applied_results(),
+           requester,
+           index,
+           commit_time_ns,
+           failure,
+           static_cast<std::uint32_t>(payload.size())};
   copy_bytes(reply.payload, payload);
   return true;
 }

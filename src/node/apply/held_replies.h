@@ -17,7 +17,8 @@ struct HeldReply {
   Requester requester;
   Index index = 0;
   Nanoseconds commit_time_ns = 0;
-  std::size_t payload_size_bytes = 0;
+  CommandFailure failure = CommandFailure::kNone;
+  std::uint32_t payload_size_bytes = 0;
   std::array<std::byte, kMaxResultBytes> payload{};
 };
 
@@ -74,7 +75,8 @@ class HeldReplies {
   }
 
   // Returns false if `capacity` replies are held.
-  [[nodiscard]] bool push_reply(const Requester& requester, Index index, Nanoseconds commit_time_ns, Bytes payload);
+  [[nodiscard]] bool push_reply(const Requester& requester, Index index, Nanoseconds commit_time_ns, Bytes payload,
+                                CommandFailure failure);
   [[nodiscard]] const HeldReply& get_first_reply() const { return replies_.front(); }
   HeldReply pop_reply() { return replies_.pop(); }
   // Precondition: has_agreed_reply().

@@ -88,16 +88,27 @@ void ReplyRouter::send_result(const Requester& requester, const WindowSlot& slot
   if (slot.outcome.payload_checksum != requester.payload_checksum) {
     return send_reply(requester, Status::kInvalidRequest, Reason::kSequenceReused);
   }
-  send_or_hold_reply(requester, slot.outcome.index, slot.get_result());
+  send_or_hold_reply(requester, slot.outcome.index, slot.get_result(), slot.outcome.failure);
 }
 
-void ReplyRouter::send_or_hold_reply(const Requester& requester, Index index, Bytes payload) {
+void ReplyRouter::send_outcome(const Requester& requester, Index index, Bytes payload, CommandFailure failure) {
+  if (failure == CommandFailure::kNone) [[likely]] {
+    send_reply(requester, Status::kOk, Reason::kNone, index, payload);
+  } else if (failure == CommandFailure::kSkipped) {
+    send_reply(requester, Status::kInvalidRequest, Reason::kCommandSkipped, index);
+  } else {
+    // A refusal would tell the client that it can safely submit the command again.
+    send_reply(requester, Status::kOutcomeUnknown, Reason::kResultTooLarge, index);
+  }
+}
+
+void ReplyRouter::send_or_hold_reply(const Requester& requester, Index index, Bytes payload, CommandFailure failure) {
   if (!held_.is_holding(index)) [[likely]] {
-    return send_reply(requester, Status::kOk, Reason::kNone, index, payload);
+    return send_outcome(requester, index, payload, failure);
   }
   // Queries and retries in datagrams have passed no limit, and must not take the room of the other requests.
   const bool has_room = !requester.is_datagram() || commit_time_ns_ != 0 || has_room_for_datagram();
-  if (has_room && held_.push_reply(requester, index, commit_time_ns_, payload)) return;
+  if (has_room && held_.push_reply(requester, index, commit_time_ns_, payload, failure)) return;
   if (requester.type == RequestType::kQuery) return send_reply(requester, Status::kBusy, Reason::kQueueFull);
   // A datagram without a reply is retransmitted.
   if (!requester.is_datagram()) send_reply(requester, Status::kOutcomeUnknown);
@@ -109,8 +120,7 @@ std::size_t ReplyRouter::release_held_replies() {
   for (; held_.has_agreed_reply(); ++count) {
     const HeldReply reply = held_.release_reply();
     commit_time_ns_ = reply.commit_time_ns;
-    send_reply(reply.requester, Status::kOk, Reason::kNone, reply.index,
-               Bytes(reply.payload).first(reply.payload_size_bytes));
+    send_outcome(reply.requester, reply.index, Bytes(reply.payload).first(reply.payload_size_bytes), reply.failure);
   }
   commit_time_ns_ = 0;
   return count;
@@ -202,13 +212,14 @@ void ReplyRouter::pop_query(const Requester& requester) {
 
 inline std::size_t ReplyRouter::complete_commands(const Deferred& run, std::span<const CommandResult> results) {
   const std::size_t size_bytes = results.front().get_size_bytes();
-  const std::size_t max_count = std::min<std::size_t>(run.requester.request_count, results.size());
+  const std::size_t max_count =
+      results.front().has_failed() ? 1 : std::min<std::size_t>(run.requester.request_count, results.size());
   Requester requester = run.requester;
   std::size_t count = 1;
-  while (count < max_count && results[count].get_size_bytes() == size_bytes) ++count;
+  while (count < max_count && results[count].get_size_bytes() == size_bytes && !results[count].has_failed()) ++count;
   requester.request_count = count;
   if (count == 1) {
-    send_or_hold_reply(requester, run.index, results.front().get_bytes());
+    send_or_hold_reply(requester, run.index, results.front().get_bytes(), results.front().outcome.failure);
     return 1;
   }
   CHECK(!may_hold_replies());

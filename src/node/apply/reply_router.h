@@ -108,7 +108,9 @@ class ReplyRouter {
   void send_busy_reply(const Requester& requester, Reason reason);
   void pop_query(const Requester& requester);
   // Answers kOk, once enough voters agree with the results up to `index`.
-  void send_or_hold_reply(const Requester& requester, Index index, Bytes payload);
+  void send_or_hold_reply(const Requester& requester, Index index, Bytes payload,
+                          CommandFailure failure = CommandFailure::kNone);
+  void send_outcome(const Requester& requester, Index index, Bytes payload, CommandFailure failure);
   void fill_header(ReplyHeader& header, const Requester& requester, std::size_t payload_size_bytes);
   // Answers the first commands of `run`, whose results start `results`. Returns their count.
   std::size_t complete_commands(const Deferred& run, std::span<const CommandResult> results);

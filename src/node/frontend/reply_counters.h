@@ -8,7 +8,7 @@
 namespace flatlog {
 
 inline constexpr std::size_t kReasonCount = 48;
-static_assert(static_cast<std::size_t>(Reason::kResultTooLarge) < kReasonCount);
+static_assert(static_cast<std::size_t>(Reason::kCommandSkipped) < kReasonCount);
 
 template <typename T>
 using ReplyTable = std::array<std::array<T, kReasonCount>, 8>;  // By Status, then by Reason.

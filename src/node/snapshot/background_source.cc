@@ -8,7 +8,7 @@ namespace flatlog {
 BackgroundSource::BackgroundSource(const ReplicaView& replica, const StateMachineType& type, Arena& arena)
     : replica_(replica),
       state_(type, replica.config.state_machine_options, {replica.config.max_sessions, replica.config.max_window_slots},
-             arena),
+             arena, replica.config.skipped_commands),
       reader_(replica) {}
 
 bool BackgroundSource::follow_log() {

@@ -50,7 +50,7 @@ struct GrowingStateTest : testing::Test {
 
 TEST_F(GrowingStateTest, UnnamedCapacityComesFromTheOptions) {
   apply_entry({.type = EntryType::kSettings}, view_bytes(origin.get_local_settings()));
-  expect_snapshot_loads(GrowingState(type, PageSize::kNormal, options));
+  expect_snapshot_loads(GrowingState(type, PageSize::kNormal, {.state_machine_options = options}));
 }
 
 TEST_F(GrowingStateTest, LoadsASnapshotWithAFullRevocationList) {

@@ -16,12 +16,17 @@ struct Failure {
   const char* cause;
 };
 
-class StateMachineFailureTest : public testing::TestWithParam<Failure> {
+class CommandFailureTest : public testing::Test {
  protected:
-  StateMachineFailureTest() {
+  CommandFailureTest() {
     state_.apply_entry({{.index = 1, .type = EntryType::kSettings}, view_bytes(state_.get_local_settings())});
     session_id_ =
         state_.apply_entry({{.index = 2, .type = EntryType::kRegisterSession}, view_bytes(SessionRegistration{0, 64})});
+  }
+
+  void apply_payment(std::uint64_t amount) {
+    state_.apply_entry(
+        {{.index = 3, .session_id = session_id_, .sequence = 1, .type = EntryType::kCommand}, view_bytes(amount)});
   }
 
   PaymentBuild build_;
@@ -31,17 +36,25 @@ class StateMachineFailureTest : public testing::TestWithParam<Failure> {
   SessionId session_id_ = 0;
 };
 
+class StateMachineFailureTest : public CommandFailureTest, public testing::WithParamInterface<Failure> {};
+
 INSTANTIATE_TEST_SUITE_P(Causes, StateMachineFailureTest,
                          testing::Values(Failure{PaymentStateMachine::kThrowingAmount, "no such payment"},
                                          Failure{PaymentStateMachine::kOversizedResultAmount, "65 bytes"}),
                          [](const auto& test) { return test.index == 0 ? "Exception" : "OversizedResult"; });
 
-TEST_P(StateMachineFailureTest, ErrorOfACommandNamesItsEntry) {
-  const EntryHeader header{.index = 3, .session_id = session_id_, .sequence = 1, .type = EntryType::kCommand};
-  const auto apply_command = [&] { state_.apply_entry({header, view_bytes(GetParam().amount)}); };
-  EXPECT_THAT(apply_command,
+TEST_F(CommandFailureTest, ExceptionNamesItsEntry) {
+  EXPECT_THAT([&] { apply_payment(PaymentStateMachine::kThrowingAmount); },
               ThrowsMessage<Error>(AllOf(HasSubstr(fmt::format("index 3 (session_id={} sequence=1)", session_id_)),
-                                         HasSubstr(GetParam().cause))));
+                                         HasSubstr("no such payment"))));
+}
+
+TEST_F(CommandFailureTest, OversizedResultDiffersFromAnEmptyOne) {
+  const std::uint64_t checksum_of_empty_result = compute_checksum({}, state_.get_result_checksum());
+  apply_payment(PaymentStateMachine::kOversizedResultAmount);
+  EXPECT_EQ(state_.get_last_result().outcome.failure, CommandFailure::kResultTooLarge);
+  EXPECT_THAT(state_.get_last_result().get_result(), testing::IsEmpty());
+  EXPECT_NE(state_.get_result_checksum(), checksum_of_empty_result);
 }
 
 TEST_P(StateMachineFailureTest, FailedQueryLeavesTheStateUsable) {

@@ -219,7 +219,9 @@ public final class Client implements AutoCloseable {
     // A switch would need a class whose initialization, once it has failed for lack of memory, fails for good.
     Status status = completion.getStatus();
     if (status == Status.OUTCOME_UNKNOWN || status == Status.UNRECOGNIZED) {
-      return new OutcomeUnknownException("the command may have been applied; " + loop.describeCluster().getMessage());
+      Reason reason = completion.getReason();
+      String cause = reason == Reason.NONE ? loop.describeCluster().getMessage() : "reason=" + reason;
+      return new OutcomeUnknownException("the command may have been applied; " + cause);
     }
     if (status != Status.NOT_LEADER) {
       return new RefusedException(status, completion.getReason(), "");

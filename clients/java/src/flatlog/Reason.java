@@ -26,6 +26,7 @@ public enum Reason {
   UPGRADE_INCOMPLETE(30),
   REVOCATIONS_FULL(31),
   RESULT_TOO_LARGE(32),
+  COMMAND_SKIPPED(33),
   /** A value that a later version of flatlog added. */
   UNRECOGNIZED(255);
 
