@@ -109,7 +109,7 @@ bool OffsetStore::commit_offsets(std::vector<CommittedOffset> offsets, Index log
       order_after_commit(offset, previous);
       if (previous.offset != kNoOffset) replaced_bytes = get_encoded_size(previous);
     }
-    added_bytes += std::max(get_encoded_size(offset), replaced_bytes) - replaced_bytes;
+    if (offset.offset != kNoOffset) added_bytes += std::max(get_encoded_size(offset), replaced_bytes) - replaced_bytes;
   }
   if (added_bytes != 0 && size_bytes_ + added_bytes > kMaxOffsetStoreBytes) return false;
   const std::uint64_t previous_sequence = sequence_;

@@ -110,6 +110,15 @@ TEST_F(OffsetStoreTest, FullStoreRefusesOnlyGrowth) {
   EXPECT_TRUE(store_.commit_offsets({{"0", 0, 2, metadata}}, 1));
 }
 
+// A peer's deletion can arrive while a client deletes the same group.
+TEST_F(OffsetStoreTest, FullStoreAcceptsTheDeletionOfAnAbsentOffset) {
+  int number = 0;
+  for (const std::size_t size_bytes : {kMaxOffsetMetadataBytes, std::size_t{0}}) {
+    while (store_.commit_offsets({{std::to_string(number), 0, 1, std::string(size_bytes, 'x')}}, 1)) ++number;
+  }
+  EXPECT_TRUE(store_.commit_offsets({{std::to_string(number), 0}}, 1));
+}
+
 TEST_F(OffsetStoreTest, DamagedFileIsAnError) {
   ASSERT_TRUE(store_.commit_offsets({{"group", 0, 7}}, 1));
   wait_until_durable();
