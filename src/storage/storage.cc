@@ -235,8 +235,12 @@ class DirectoryStorage final : public Storage {
         committed_id_ = scan.last_id;
       } else if (!is_tail_bounded_by_ring(scan)) {
         target.set_overflow_commit_limit(commit_index);
-        // An observer counts toward no commit, and a source can replace its entries.
-        may_omit_entries = options_.is_observer && directory_->metadata.get_record().is_damaged == kObserverDamagedFlag;
+        // An observer or a damaged replica counts toward no commit, and writes only once others can replace its
+        // entries.
+        const MetadataRecord& record = directory_->metadata.get_record();
+        const bool is_damaged = record.is_damaged == get_damaged_flag(options_, RecoveryState::kDamaged);
+        may_omit_entries =
+            is_damaged || (!options_.is_observer && scan.last_batch.get_end_position() < record.generation_position);
       }
     };
     const EntryId snapshot_id = snapshots_.get_newest_info().last_id;

@@ -9,6 +9,6 @@ cancelled entries.
 
 **Fix.** The ring is a proof only if the log reaches the position at which that process started.
 
-**Cost.** A damaged node whose log ends inside an earlier burst that exceeds its ring needs a larger ring or an empty directory.
+**Cost.** A damaged node whose log ends inside an earlier burst that exceeds its ring needed a larger ring or an empty directory, until [a later fix](corrupt-burst-prevents-repair.md).
 
 **Test.** `RingSizeScenario.LossOfACancellingBatchDoesNotCommitTheCancelledEntries`.

@@ -2,7 +2,6 @@
 #include "simulation/scenarios/scenario.h"
 #include "storage/identity/metadata_file.h"
 #include "storage/identity/side_records.h"
-#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -222,6 +221,7 @@ TEST_F(RingSizeScenario, LossOfACancellingBatchDoesNotCommitTheCancelledEntries)
   shrink_ring_of_stopped_replica_3();
   const std::vector<CommandId> burst_ids = submit_burst([&] { stall_disks({2}, 2 * kSecond); });
   ASSERT_GT(get_status(1).durable_index, get_status(1).commit_index + 30);
+  const Index commit_index = get_status(1).commit_index;
   crash_nodes({1, 2});
   advance_time(kSecond);
   const auto image = get_node(1).get_disk().copy_image();
@@ -239,7 +239,16 @@ TEST_F(RingSizeScenario, LossOfACancellingBatchDoesNotCommitTheCancelledEntries)
   for (const auto& [name, content] : image) {
     if (!name.starts_with("metadata")) get_node(1).get_disk().overwrite_file(name, content);
   }
-  expect_refusal_with_small_ring();
+  // The History fails if replica 1 applies a cancelled entry, alone or during its repair.
+  crash_nodes({2, 3});
+  const DiskImage damaged_image = get_node(1).get_disk().copy_image();
+  start_nodes({1});
+  advance_time(kSecond);
+  EXPECT_EQ(get_status(1).recovery_state, RecoveryState::kDamaged);
+  EXPECT_LE(get_status(1).commit_index, commit_index);
+  EXPECT_TRUE(get_node(1).get_disk().copy_image() == damaged_image);
+  start_nodes({2, 3});
+  converge_cluster();
 }
 
 TEST_F(RingSizeScenario, LeaderRespectsTheRingOfAMemberThatItNeverHeard) {
@@ -346,7 +355,7 @@ TEST_F(RingSizeScenario, MemberWithoutARingRecordStartsAfterFetchingABurst) {
   EXPECT_TRUE(get_node(3).is_running());
 }
 
-TEST_F(RingSizeScenario, KnownIssueMemberWithDamageInsideAnEarlierBurstExits) {
+TEST_F(RingSizeScenario, MemberWithDamageInsideAnEarlierBurstIsRepaired) {
   shrink_ring_of_stopped_replica_3();
   submit_burst([&] { stall_disks({1, 2}, 50 * kMillisecond); });
   for (int count = 0; count < 2; ++count) {
@@ -355,10 +364,13 @@ TEST_F(RingSizeScenario, KnownIssueMemberWithDamageInsideAnEarlierBurstExits) {
     crash_nodes({3});
   }
   erase_end_of_burst(3);
-  get_node(3).allow_error_exit("restore the previous ring size");
+  for (int count = 0; count < 2; ++count) {
+    start_nodes({3});
+    converge_cluster();
+    EXPECT_EQ(get_status(3).recovery_state, RecoveryState::kVerified);
+    crash_nodes({3});
+  }
   start_nodes({3});
-  advance_time(kSecond);
-  check_known_issue(get_node(3).is_running(), get_node(3).get_last_error());
 }
 
 }  // namespace
