@@ -5,6 +5,7 @@
 #include "node/catch_up/fetcher.h"
 #include "node/catch_up/rollback_repair.h"
 #include "node/control/observer_monitor.h"
+#include "node/control/state_check_forwarder.h"
 #include "node/frontend/client_service.h"
 #include "node/monitor/storage_monitor.h"
 #include "node/peer/peer_agent.h"
@@ -144,6 +145,7 @@ struct Replica::Parts final : StatusSource {
     agents.tasks.push_back({"storage-monitor", &storage_monitor});
     if (serving_source) agents.tasks.push_back({"image-collector", serving_source.get()});
     if (ObserverMonitor::is_needed(view)) agents.tasks.push_back({"observer-poll", &observer_monitor, true});
+    if (config.get_node(id).is_observer) agents.tasks.push_back({"state-check", &state_check_forwarder, true});
   }
 
   std::unique_ptr<ServingSource> create_serving_source(const ReplicaEnvironment& environment) {
@@ -232,6 +234,7 @@ struct Replica::Parts final : StatusSource {
   StreamServer stream_server;
   StorageMonitor storage_monitor{view, snapshotter};
   ObserverMonitor observer_monitor{view};
+  StateCheckForwarder state_check_forwarder{view};
   ClientService clients;
   std::vector<std::unique_ptr<PeerAgent>> peer_agents;
   std::unique_ptr<Executor> executor;

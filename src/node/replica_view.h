@@ -108,8 +108,16 @@ struct StateCheckState {
   // state is disputed.
   std::atomic<Index> servable_index = 0;
   std::atomic<bool> is_disputed = false;
-  // An observer cannot request a comparison, so it refers subscribers to the replicas for snapshots above this index.
+  // An observer may be cut off, so it refers subscribers to the replicas for snapshots above this index.
   std::atomic<Index> deferred_index = std::numeric_limits<Index>::max();
+  // Unless it is 0, a download waits for a comparison at a later index.
+  std::atomic<Index> awaited_index = 0;
+  // The StateCheckForwarder stores an awaited_index for which the source cannot request a comparison.
+  std::atomic<Index> refused_index = 0;
+
+  void request_check(Index index) {
+    if (index > requested_index) requested_index = index;
+  }
 };
 
 // Any thread may set one of these, and none is ever cleared.

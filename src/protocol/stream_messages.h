@@ -33,6 +33,8 @@ enum class StreamFrameType : std::uint16_t {
   // StreamRequest between replicas, with the sender's SealGeneration as first_index. Version 0.3 refuses these two.
   kExchangeSeal = 9,
   kProbeNodes = 10,  // StreamRequest, whose indexes are ignored. The answer is kProbeResult, after any heartbeats.
+  // StreamRequest of an observer, which needs a state check at or after first_index. The answer is one heartbeat.
+  kRequestStateCheck = 11,
 
   // From the node: a StreamHeader, and then the payload.
   kEntries = 16,       // One or more whole committed entries that continue the previous ones.
@@ -51,6 +53,8 @@ enum class StreamFrameType : std::uint16_t {
 
 // In frame.reserved of a request of `backup` or `recover`. Versions before 0.5 ignore it.
 inline constexpr std::uint16_t kBackupRequestFlag = 1;
+// The same for a node that repairs a rollback. It waits for no state check, which would judge the source's later state.
+inline constexpr std::uint16_t kRollbackRequestFlag = 2;
 
 struct StreamRequest {
   FrameHeader frame;
@@ -125,7 +129,7 @@ static_assert(sizeof(StreamError) == 16);
 inline bool is_valid_request(const StreamRequest& request) {
   const auto type = static_cast<StreamFrameType>(request.frame.type);
   return request.frame.size_bytes == sizeof(StreamRequest) && type >= StreamFrameType::kSubscribe &&
-         type <= StreamFrameType::kProbeNodes && request.first_index >= 1 &&
+         type <= StreamFrameType::kRequestStateCheck && request.first_index >= 1 &&
          (request.first_index <= request.last_index || type == StreamFrameType::kReportArchive) &&
          request.max_payload_bytes >= kMaxEntryBytes && request.avoids_leader <= 1;
 }

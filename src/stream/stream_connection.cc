@@ -94,6 +94,7 @@ StreamConnection::StreamConnection(Network& network, Clock& clock, const StreamS
       buffer_(kBufferedFrameCount * (sizeof(StreamHeader) + options.max_payload_bytes)),
       input_(Bytes(buffer_).first(0)) {
   if (options.is_backup) request_.frame.reserved = kBackupRequestFlag;
+  if (options.repairs_rollback) request_.frame.reserved = kRollbackRequestFlag;
   if (options.offers != nullptr) dialer_ = options.offers->wrap_dialer(std::move(dialer_), clock);
   dialer_->start_dial(source.address, Channel::kStream, source.id);
 }

@@ -55,6 +55,7 @@ struct StreamConnectionOptions {
   bool salvages_snapshot = false;
   bool includes_code_history = false;  // For kDownloadSnapshot.
   bool is_backup = false;              // A node without a leader has slots for these beyond max_subscribers.
+  bool repairs_rollback = false;
 };
 
 class StreamConnection {

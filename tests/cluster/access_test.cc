@@ -54,11 +54,11 @@ std::map<RequestType, RequestRule> list_request_rules() {
 
 std::map<StreamFrameType, Sender> list_stream_rules() {
   using enum StreamFrameType;
-  return {{kSubscribe, Sender::kAnyone},       {kDownloadSnapshot, Sender::kAnyone},
-          {kReadUncommitted, Sender::kAnyone}, {kReportArchive, Sender::kArchiver},
-          {kOfferConnection, Sender::kNode},   {kSalvageEntries, Sender::kAnyone},
-          {kQueryRemoval, Sender::kNode},      {kReportRemoval, Sender::kNode},
-          {kExchangeSeal, Sender::kNode},      {kProbeNodes, Sender::kAnyone}};
+  return {
+      {kSubscribe, Sender::kAnyone},       {kDownloadSnapshot, Sender::kAnyone}, {kReadUncommitted, Sender::kAnyone},
+      {kReportArchive, Sender::kArchiver}, {kOfferConnection, Sender::kNode},    {kSalvageEntries, Sender::kAnyone},
+      {kQueryRemoval, Sender::kNode},      {kReportRemoval, Sender::kNode},      {kExchangeSeal, Sender::kNode},
+      {kProbeNodes, Sender::kAnyone},      {kRequestStateCheck, Sender::kNode}};
 }
 
 class AccessTest : public testing::Test {

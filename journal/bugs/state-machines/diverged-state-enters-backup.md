@@ -35,10 +35,7 @@ a comparison was not measured.
 **Not fixed.**
 
 - Queries are answered from the wrong state until the next comparison, and again after a restart from a snapshot that has it.
-- An embedded state machine may save equal states as different bytes, as after a change of its executable, and a false alarm would stop
-  healthy replicas. It is not compared (`KnownIssueEmbeddedStateIsCompared`).
-- An observer that is pinned, or that no follower can replace, serves an unconfirmed snapshot (`KnownIssuePinnedObserverServesNoUnconfirmedSnapshot`).
-  Waiting for the next periodic comparison could take an hour, and refusing would end backups at a site that reaches only observers.
+- At first, embedded state machines and pinned observers were [not covered](unconfirmed-copies-enter-backups.md).
 - A last survivor has nothing to compare with.
 - Without a majority no state record commits, so a download waits 20 election timeouts. With `election_timeout_ms = 500`, a follower that needed a snapshot and
   completed the majority let the first command commit after 10.1 s instead of 0.1 s, and `recover` from one voter and an observer took 10.7 s instead of 1.5 s.

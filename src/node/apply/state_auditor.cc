@@ -1,7 +1,5 @@
 #include "node/apply/state_auditor.h"
 
-#include <limits>
-
 #include "base/logging.h"
 
 namespace flatlog {
@@ -25,31 +23,34 @@ void StateAuditor::record_entry(const EntryHeader& header) {
   const std::optional<StateRecord> record = decode_state_record(header);
   if (!record) return;
   record_ = *record;
+  if (record->checksum && !record->is_provisional) agreed_index_ = record->checkpoint_index;
   check_time_ns_ = raft_.get_running_time_ns();
 }
 
-void StateAuditor::run_timers(Index applied_index, bool has_log_space) {
-  if (source_ == nullptr) {
-    replica_.tasks.state_check.servable_index = std::numeric_limits<Index>::max();
-    return;
-  }
+void StateAuditor::run_timers(Index applied_index, Index installed_index, bool has_log_space) {
   if (check_time_ns_ == 0) check_time_ns_ = leader_time_ns_ = raft_.get_running_time_ns();
-  const StateChecksum checksum = source_->get_state_checksum();
+  const StateChecksum checksum = source_.get_state_checksum();
   const ResultProbe own_probe{checksum.index, checksum.checksum};
   compare_checksum(own_probe);
   update_wait(applied_index, own_probe.index);
-  raft_.report_state({own_probe, wait_.applied_index});
+  const bool is_copy = installed_index > std::max(agreed_index_, replica_.published.restored_index.load());
+  const StateReport report{own_probe, wait_.applied_index | (is_copy ? kCopiedStateFlag : 0)};
+  raft_.report_state(report);
   if (raft_.can_serve() && has_log_space && raft_.has_quorum_log_space() &&
       raft_.has_room_for(sizeof(CheckpointRequest))) {
-    run_leader(own_probe);
+    run_leader(report);
   }
 }
 
 void StateAuditor::compare_checksum(const ResultProbe& own_probe) {
   if (own_probe.index == 0 || own_probe.index != record_.checkpoint_index) return;
   const StateRecord record = std::exchange(record_, {});
-  is_disputed_ = !record.checksum;
-  if (is_disputed_) {
+  if (record.is_provisional && record.checksum == own_probe.checksum) {
+    provisional_index_ = own_probe.index;
+    return;
+  }
+  is_disputed_ = !record.checksum || record.is_provisional;
+  if (!record.checksum || record.is_provisional) {
     log_message(LogLevel::kError,
                 "node {} serves no snapshot: the voters have different states at index {}, and no majority tells which "
                 "is right (state_checksum={:016x}); see \"Diverged results\" in docs/operations/runbook.md",
@@ -74,35 +75,49 @@ void StateAuditor::update_wait(Index applied_index, Index checksum_index) {
     wait_.request_ns = now_ns;
   }
   if (wait_.snapshot_index <= confirmed_index_ || now_ns - wait_.request_ns > timeout_ns) wait_ = {};
+  if (wait_.snapshot_index == 0 || is_disputed_) provisional_index_ = 0;
   const bool has_timed_out = now_ns - wait_.start_ns > timeout_ns + (2 * wait_.checksum_duration_ns);
   // Only the first checksum extends the wait, or repeated checkpoints would extend it without a bound.
-  if (!has_timed_out && checksum_index <= wait_.applied_index && source_->is_computing_checksum())
+  if (!has_timed_out && checksum_index <= wait_.applied_index && source_.is_computing_checksum())
     wait_.checksum_duration_ns = now_ns - wait_.start_ns;
   if (raft_.get_leader_id() != 0) leader_time_ns_ = now_ns;
   // Without a majority, this snapshot may be all that is left.
-  const bool is_exempt =
-      !can_request_check() || now_ns - leader_time_ns_ > timeout_ns || (has_timed_out && !is_disputed_);
-  shared.servable_index = std::max(confirmed_index_, is_exempt ? wait_.snapshot_index : 0);
+  const bool is_exempt = !can_request_check() || get_isolation_ns() > timeout_ns || (has_timed_out && !is_disputed_);
+  shared.servable_index = std::max({confirmed_index_, provisional_index_, is_exempt ? wait_.snapshot_index : 0});
   if (raft_.get_options().is_observer) shared.deferred_index = confirmed_index_;
   shared.is_disputed = is_disputed_ && !is_exempt;
+  shared.awaited_index = wait_.applied_index;
+}
+
+Nanoseconds StateAuditor::get_isolation_ns() const {
+  if (!raft_.get_options().is_observer) return raft_.get_running_time_ns() - leader_time_ns_;
+  const Nanoseconds current_time_ns = replica_.tasks.fetcher.up_to_date_time_ns;
+  if (current_time_ns == 0) return raft_.get_running_time_ns() - leader_time_ns_;
+  return replica_.clock.get_monotonic_ns() - current_time_ns;
+}
+
+bool StateAuditor::is_current(const Peer& peer) const {
+  const Progress& progress = raft_.get_replicator().get_progress(peer);
+  const Nanoseconds silence_ns = raft_.get_running_time_ns() - progress.last_response_ns;
+  return peer.id == replica_.id || (!progress.is_fetching && silence_ns < replica_.config.election_timeout_ns);
 }
 
 bool StateAuditor::can_request_check() const {
   const auto is_earlier_leader = [&](const Peer& peer) {
     return peer.id == raft_.get_leader_id() && peer.header.feature_level < kStateRecordFeatureLevel;
   };
-  const auto can_store_record = [&](const Peer& peer) {
-    const Progress& progress = raft_.get_replicator().get_progress(peer);
-    const Nanoseconds silence_ns = raft_.get_running_time_ns() - progress.last_response_ns;
-    return peer.id == replica_.id || (!progress.is_fetching && silence_ns < replica_.config.election_timeout_ns);
+  const auto can_report = [&](const Peer& peer) {
+    return has_vote(peer) && (peer.id == replica_.id || !raft_.get_replicator().get_progress(peer).is_fetching);
   };
   const PeerTable& peers = raft_.get_peers();
+  if (raft_.can_serve() && peers.count_voters(can_report) < 2) return false;
   // The majority may need the voter that waits for this snapshot.
   if (raft_.can_serve() && !raft_.has_quorum_log_space() &&
-      peers.count_voters(can_store_record) < peers.get_quorum_size())
+      peers.count_voters([&](const Peer& peer) { return is_current(peer); }) < peers.get_quorum_size())
     return false;
-  return !raft_.get_options().is_observer && !is_sealed(replica_.tasks.seal.generation) &&
-         peers.get_voters().size() > 1 && peers.count_voters(is_earlier_leader) == 0;
+  const bool is_refused = wait_.applied_index != 0 && replica_.tasks.state_check.refused_index == wait_.applied_index;
+  return !is_refused && !is_sealed(replica_.tasks.seal.generation) && peers.get_voters().size() > 1 &&
+         peers.count_voters(is_earlier_leader) == 0;
 }
 
 bool StateAuditor::is_check_due() const {
@@ -112,11 +127,11 @@ bool StateAuditor::is_check_due() const {
   const Nanoseconds interval_ns = std::clamp(kIntervalFactor * check_.duration_ns, kMinIntervalNs, kMaxIntervalNs);
   return raft_.get_running_time_ns() - check_time_ns_ >= interval_ns || is_requested_after(wait_.applied_index) ||
          std::ranges::any_of(peers.get_others(), [&](const Peer* peer) {
-           return is_requested_after(raft_.get_report(*peer).state.request_index);
+           return is_requested_after(raft_.get_report(*peer).state.request_index & ~kCopiedStateFlag);
          });
 }
 
-void StateAuditor::run_leader(const ResultProbe& own_probe) {
+void StateAuditor::run_leader(const StateReport& own_report) {
   const Nanoseconds now_ns = raft_.get_running_time_ns();
   const Term term = raft_.get_vote_state().term;
   if (check_.term != term) check_ = {.term = term, .duration_ns = check_.duration_ns};
@@ -126,19 +141,22 @@ void StateAuditor::run_leader(const ResultProbe& own_probe) {
     check_time_ns_ = now_ns;
     return;
   }
-  if (source_->is_computing_checksum()) check_.duration_ns = now_ns - check_time_ns_;
+  if (source_.is_computing_checksum()) check_.duration_ns = now_ns - check_time_ns_;
   const bool has_timed_out =
       now_ns - check_time_ns_ > (kReportTimeoutFactor * replica_.config.election_timeout_ns) + (2 * check_.duration_ns);
-  const std::optional<StateRecord> record = count_votes(own_probe, has_timed_out);
+  const std::optional<StateRecord> record = count_votes(own_report, has_timed_out);
   if (record) raft_.append_entry(encode_state_record(*record), {});
   check_.is_running = !record && !has_timed_out;
 }
 
-std::optional<StateRecord> StateAuditor::count_votes(const ResultProbe& own_probe, bool is_final) const {
+std::optional<StateRecord> StateAuditor::count_votes(const StateReport& own_report, bool is_final) const {
   const PeerTable& peers = raft_.get_peers();
+  const auto get_report = [&](const Peer& peer) {
+    return peer.id == replica_.id ? own_report : raft_.get_report(peer).state;
+  };
   // An operator's later checkpoint replaces this leader's.
   const auto get_vote = [&](const Peer& peer) {
-    const ResultProbe& probe = peer.id == replica_.id ? own_probe : raft_.get_report(peer).state.probe;
+    const ResultProbe probe = get_report(peer).probe;
     return has_vote(peer) && probe.index >= check_.checkpoint_index ? probe : ResultProbe();
   };
   std::optional<StateRecord> dispute;
@@ -146,10 +164,23 @@ std::optional<StateRecord> StateAuditor::count_votes(const ResultProbe& own_prob
     const ResultProbe vote = get_vote(*voter);
     if (vote.index == 0) continue;
     const std::size_t equal_count = peers.count_voters([&](const Peer& peer) { return get_vote(peer) == vote; });
-    if (equal_count >= peers.get_quorum_size()) return StateRecord{vote.index, vote.checksum};
-    if (is_final &&
-        peers.count_voters([&](const Peer& peer) { return get_vote(peer).index == vote.index; }) > equal_count)
-      dispute = {vote.index, std::nullopt};
+    // A copy has the errors of its origin, so it must not help to outvote a voter.
+    const std::size_t independent_count = peers.count_voters([&](const Peer& peer) {
+      return get_vote(peer) == vote && (get_report(peer).request_index & kCopiedStateFlag) == 0;
+    });
+    const bool is_unanimous = peers.count_voters([&](const Peer& peer) {
+      return get_vote(peer) != vote && peer.header.recovery_state != RecoveryState::kDamaged;
+    }) == 0;
+    if ((is_unanimous ? equal_count : independent_count) >= peers.get_quorum_size())
+      return StateRecord{vote.index, vote.checksum};
+    const bool has_dissent =
+        peers.count_voters([&](const Peer& peer) { return get_vote(peer).index == vote.index; }) > equal_count;
+    if (is_final && has_dissent) dispute = {vote.index, std::nullopt};
+    const auto is_awaited = [&](const Peer& peer) {
+      return has_vote(peer) && get_vote(peer) != vote && is_current(peer);
+    };
+    if (equal_count >= peers.get_quorum_size() && !has_dissent && (is_final || peers.count_voters(is_awaited) == 0))
+      return StateRecord{vote.index, vote.checksum, /*is_provisional=*/true};
   }
   return dispute;
 }

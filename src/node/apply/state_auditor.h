@@ -1,7 +1,7 @@
 #pragma once
 
 #include "node/apply/result_auditor.h"
-#include "node/snapshot/serving_source.h"
+#include "node/snapshot/snapshot_source.h"
 #include "protocol/state_record.h"
 
 namespace flatlog {
@@ -11,14 +11,13 @@ namespace flatlog {
 // docs/internals/consensus.md describes the protocol.
 class StateAuditor {
  public:
-  // If `source` is null, it compares nothing, and delays no download.
-  StateAuditor(const ReplicaView& replica, Raft& raft, const ServingSource* source, ResultAuditor& results)
+  StateAuditor(const ReplicaView& replica, Raft& raft, const SnapshotSource& source, ResultAuditor& results)
       : replica_(replica), raft_(raft), source_(source), results_(results) {}
 
   // Call after applying an entry that is not a command.
   void record_entry(const EntryHeader& header);
-  // Call about once per heartbeat interval.
-  void run_timers(Index applied_index, bool has_log_space);
+  // Call about once per heartbeat interval. `installed_index` is that of the last snapshot from another node, or 0.
+  void run_timers(Index applied_index, Index installed_index, bool has_log_space);
 
  private:
   // A comparison that this replica has started as the leader.
@@ -41,19 +40,26 @@ class StateAuditor {
   void compare_checksum(const ResultProbe& own_probe);
   // `checksum_index` is that of this node's last state checksum.
   void update_wait(Index applied_index, Index checksum_index);
-  // Returns false on an observer, with a single voter, and under a leader of version 0.4.
+  // Returns false with a single voter, and under a leader or source of version 0.4.
   [[nodiscard]] bool can_request_check() const;
-  void run_leader(const ResultProbe& own_probe);
+  // Returns the time since this node last had a leader, or as an observer, a source that was current.
+  [[nodiscard]] Nanoseconds get_isolation_ns() const;
+  // For a leader. Returns whether `peer` answers it, and does not fetch.
+  [[nodiscard]] bool is_current(const Peer& peer) const;
+  void run_leader(const StateReport& own_report);
   [[nodiscard]] bool is_check_due() const;
   // Returns the outcome, unless it needs more reports. If `is_final`, none is expected.
-  [[nodiscard]] std::optional<StateRecord> count_votes(const ResultProbe& own_probe, bool is_final) const;
+  [[nodiscard]] std::optional<StateRecord> count_votes(const StateReport& own_report, bool is_final) const;
 
   const ReplicaView replica_;
   Raft& raft_;
-  const ServingSource* source_;
+  const SnapshotSource& source_;
   ResultAuditor& results_;
-  StateRecord record_;              // The last one that was applied.
-  Index confirmed_index_ = 0;       // Of the last checkpoint at which this node had the majority's checksum.
+  StateRecord record_;         // The last one that was applied.
+  Index confirmed_index_ = 0;  // Of the last checkpoint at which this node had the majority's checksum.
+  Index agreed_index_ =
+      0;  // Of the last checkpoint for which an applied record has a checksum, and is not provisional.
+  Index provisional_index_ = 0;     // As confirmed_index_, but only for the downloads that are waiting.
   bool is_disputed_ = false;        // By the last record whose checkpoint this node has computed.
   Nanoseconds check_time_ns_ = 0;   // When this node last started a comparison or applied a record.
   Nanoseconds leader_time_ns_ = 0;  // When it last knew a leader.

@@ -78,7 +78,8 @@ class RollbackRepair {
                                    .last_index = last_index,
                                    .max_payload_bytes = std::max(replica_.config.transfer_size_bytes, kMaxEntryBytes),
                                    .idle_timeout_ns = timing_.max_staleness_ns,
-                                   .includes_code_history = true});
+                                   .includes_code_history = true,
+                                   .repairs_rollback = true});
       SnapshotDownload download(connection, 1);
       if (is_acceptable(connection, download)) return store_download(connection, download);
       last_index = download.get_info().last_id.index - 1;

@@ -91,8 +91,7 @@ Sequencer::Sequencer(const SequencerParts& parts, std::uint64_t random_seed, Are
       replies_(parts.clients, raft_, parts.state, config_, arena),
       admission_(parts.replica, parts.published.faults, parts.clients, raft_, log_, parts.state, replies_, arena),
       auditor_(parts.replica, raft_, log_, parts.state, replies_),
-      // An embedded state machine may save equal states as different bytes, as after a change of its executable.
-      state_auditor_(parts.replica, raft_, parts.is_embedded ? nullptr : parts.snapshot_source, auditor_),
+      state_auditor_(parts.replica, raft_, parts.snapshotter.get_source(), auditor_),
       anchor_store_(parts.replica, parts.marker) {}
 
 void Sequencer::recover() {
@@ -505,7 +504,7 @@ void Sequencer::run_timers(Nanoseconds now_ns) {
   admission_.run_timers();
   if (raft_.is_leader()) replies_.abort_overdue_requests(now_ns, log_.get_commit_index());
   if (!is_installing_) auditor_.run_timers(!disk_.is_log_full);
-  state_auditor_.run_timers(applied_index_, !disk_.is_log_full);
+  state_auditor_.run_timers(applied_index_, log_start_index_ - 1, !disk_.is_log_full);
   publish_status(now_ns);
   freshness_.publish_fetching_members(status_);
   stalls_.run_timer(now_ns);

@@ -37,7 +37,9 @@ void BackgroundSource::apply_entries(Bytes entries) {
     }
     progress_.applied_bytes += get_entry_size(entry->payload.size());
     if (entry->header.type != EntryType::kCheckpoint) continue;
+    is_computing_checksum_ = true;
     store_state_checksum({entry->header.index, state_.compute_state_checksum()});
+    is_computing_checksum_ = false;
     if (load_struct<CheckpointRequest>(entry->payload).saves_snapshot == 0) continue;
     progress_.requested_index = entry->header.index;
     return;

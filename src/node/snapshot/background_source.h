@@ -16,6 +16,7 @@ class BackgroundSource final : public SnapshotSource {
   [[nodiscard]] SourceProgress get_progress() const override { return progress_; }
   void load_snapshot(SnapshotReader& reader) override;
   SavedState open_state(Index requested_index, bool needs_size) override;
+  [[nodiscard]] bool is_computing_checksum() const override { return is_computing_checksum_; }
 
  private:
   // Stops after a checkpoint that asks for a snapshot.
@@ -25,6 +26,7 @@ class BackgroundSource final : public SnapshotSource {
   ReplicatedState state_;
   CommittedEntryReader reader_;
   SourceProgress progress_;
+  std::atomic<bool> is_computing_checksum_ = false;
 };
 
 }  // namespace flatlog

@@ -60,7 +60,7 @@ class ServingSource final : public SnapshotSource, public Task {
   [[nodiscard]] bool is_urgent() const override { return is_rate_high_ || images_.is_filling(); }
   void record_content(const SnapshotInfo& info) override;
   void wait_for_readers() override;
-  [[nodiscard]] bool is_computing_checksum() const { return images_.is_being_read(ViewPurpose::kChecksum); }
+  [[nodiscard]] bool is_computing_checksum() const override { return images_.is_being_read(ViewPurpose::kChecksum); }
   // Of the last checkpoint that gets no state checksum, because it was replayed at the start or its view was aborted.
   [[nodiscard]] Index get_skipped_checkpoint_index() const { return skipped_checkpoint_index_; }
   [[nodiscard]] std::size_t get_max_heap_bytes() const { return images_.compute_max_heap_bytes(); }

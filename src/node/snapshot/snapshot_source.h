@@ -75,6 +75,8 @@ class SnapshotSource {
 
   // Any thread. Returns once no Task reads the serving state. Precondition: the sequencer has granted an install.
   virtual void wait_for_readers() {}
+  // Any thread.
+  [[nodiscard]] virtual bool is_computing_checksum() const = 0;
   // Any thread. Of the last checkpoint that has one.
   [[nodiscard]] StateChecksum get_state_checksum() const { return state_checksum_.load(); }
 

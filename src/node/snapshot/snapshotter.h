@@ -53,6 +53,7 @@ class Snapshotter final : public Task {
   // Of the saves whose before-images exceeded their limits.
   [[nodiscard]] std::uint64_t get_aborted_count() const { return aborted_count_.get(); }
   // As SnapshotSource::wait_for_readers.
+  [[nodiscard]] const SnapshotSource& get_source() const { return source_; }
   void wait_for_readers() { source_.wait_for_readers(); }
 
  private:

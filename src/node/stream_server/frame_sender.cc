@@ -217,8 +217,10 @@ bool FrameSender::send_snapshot_data(const StreamRound& round, Consumer& consume
   const bool is_last_frame = payload.size() == cursor.remaining_snapshot_bytes;
   StateCheckState& check = replica_.tasks.state_check;
   const Index index = cursor.snapshot_reader->get_info().last_id.index;
-  if (consumer.get_request().salvages_snapshot == 0) {
-    if (index > check.requested_index) check.requested_index = index;
+  const bool repairs_rollback =
+      consumer.is_node() && (consumer.get_request().frame.reserved & kRollbackRequestFlag) != 0;
+  if (consumer.get_request().salvages_snapshot == 0 && !repairs_rollback) {
+    check.request_check(index);
     if (index > check.servable_index && check.is_disputed) {
       consumer.finish_with_error(round, DisconnectReason::kUnreadable);
       return true;

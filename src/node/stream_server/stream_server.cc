@@ -251,6 +251,13 @@ class LiveTask final : public ConsumerTask {
                                     round.now_ns + get_replica().config.subscriber_timeout_ns);
   }
 
+  void request_state_check(const StreamRound& round, Consumer& consumer) {
+    if (!consumer.is_node()) return consumer.finish_with_error(round, DisconnectReason::kInvalidRequest);
+    get_replica().tasks.state_check.request_check(std::min(consumer.get_request().first_index, round.commit_index));
+    consumer.send_heartbeat_if_due(round);
+    consumer.finish_stream();
+  }
+
   void limit_consumers_without_slot(std::size_t max_count) {
     ConsumerList& consumers = get_consumers();
     if (consumers.size() <= max_count) return;
@@ -316,6 +323,10 @@ class LiveTask final : public ConsumerTask {
       shared_.archive.record_report(consumer.get_request(), round.commit_index, round.now_ns);
       consumer.send_heartbeat_if_due(round);
       consumer.finish_stream();
+      return Outcome::kWaiting;
+    }
+    if (StreamFrameType{consumer.get_request().frame.type} == StreamFrameType::kRequestStateCheck) {
+      request_state_check(round, consumer);
       return Outcome::kWaiting;
     }
     if (consumer.reads_uncommitted_entries()) {

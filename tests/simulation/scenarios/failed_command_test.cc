@@ -70,9 +70,15 @@ TEST_F(FailedCommandScenario, ClusterResumesOnceAThrowingCommandIsSkipped) {
   RawClient client(get_cluster(), wait_for_leader());
   send_payment(client, 1, kThrowingAmount);
   get_cluster().advance_time(kSecond);
-  restart_nodes({1, 2, 3}, kVersion1);
+  for (const ReplicaId id : {1, 2, 3}) {
+    get_node(id).crash_process();
+    get_node(id).allow_error_exit("admin skip-command");
+    get_node(id).start_process();
+  }
+  get_cluster().advance_time(kSecond);
   expect_no_service();
 
+  for (const ReplicaId id : {1, 2, 3}) get_node(id).crash_process();
   set_skipped_commands({1});
   restart_nodes({1, 2, 3}, kVersion1);
   expect_reply(kThrowingAmount, Status::kInvalidRequest, Reason::kCommandSkipped);

@@ -1,19 +1,47 @@
 // A flipped bit that no result shows.
+#include "simulation/scenarios/payment_scenario.h"
 #include "simulation/scenarios/scenario.h"
 #include "stream/entry_stream.h"
-#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
 
 constexpr Nanoseconds kCheckIntervalNs = 60 * kSecond;
 
+// Returns the checksum of its content. With a `pinned_id` of 0, the order of the nodes is a backup's.
+std::optional<std::uint64_t> try_download_from_cluster(SimulatedCluster& cluster, ReplicaId pinned_id) {
+  const Config& config = cluster.get_config();
+  EntryStream stream(config, cluster.get_admin_network(), cluster.get_admin_clock(),
+                     {.sources = get_subscriber_sources(config, pinned_id, /*random_seed=*/1),
+                      .first_index = 1,
+                      .unavailable_timeout_ns = kSecond,
+                      .role = ReaderRole::kSubscriber});
+  const auto read_content = [](Term /*term*/, const SnapshotInfo& info, SnapshotInput& input) {
+    std::vector<std::byte> content(info.size_bytes);
+    input.read_bytes(content);
+  };
+  try {
+    const std::optional<SnapshotInfo> info = stream.download_snapshot(read_content);
+    return info ? std::optional(info->checksum) : std::nullopt;
+  } catch (const ClusterUnavailable&) {
+    return std::nullopt;
+  }
+}
+
 class StateCheckScenario : public Scenario {
  protected:
-  // Node `corrupt_id` gets a flipped bit after the first command, and replica 1 leads.
-  void start_with_flipped_bit(ReplicaId corrupt_id, ClusterOptions options = {.replica_count = 3}) {
+  void start_with_padding(ClusterOptions options) {
     options.config.state_machine_options["snapshot_padding_bytes"] = 40'000;
     start_cluster(options);
+  }
+
+  void start_with_flipped_bit(ReplicaId corrupt_id, const ClusterOptions& options = {.replica_count = 3}) {
+    start_with_padding(options);
+    flip_bit(corrupt_id);
+  }
+
+  // Node `corrupt_id` restarts and gets a flipped bit, and replica 1 leads.
+  void flip_bit(ReplicaId corrupt_id) {
     corrupt_type = get_cluster().get_state_machine_type();
     corrupt_type.create = [this, create = corrupt_type.create](const StateMachineOptions& values,
                                                                std::pmr::memory_resource& memory) {
@@ -44,24 +72,24 @@ class StateCheckScenario : public Scenario {
     });
   }
 
-  // Returns the checksum of its content. With a `pinned_id` of 0, the order of the nodes is a backup's.
   std::optional<std::uint64_t> try_download_snapshot(ReplicaId pinned_id) {
-    const Config& config = get_cluster().get_config();
-    EntryStream stream(config, get_cluster().get_admin_network(), get_cluster().get_admin_clock(),
-                       {.sources = get_subscriber_sources(config, pinned_id, /*random_seed=*/1),
-                        .first_index = 1,
-                        .unavailable_timeout_ns = kSecond,
-                        .role = ReaderRole::kSubscriber});
-    const auto read_content = [](Term /*term*/, const SnapshotInfo& info, SnapshotInput& input) {
-      std::vector<std::byte> content(info.size_bytes);
-      input.read_bytes(content);
-    };
-    try {
-      const std::optional<SnapshotInfo> info = stream.download_snapshot(read_content);
-      return info ? std::optional(info->checksum) : std::nullopt;
-    } catch (const ClusterUnavailable&) {
-      return std::nullopt;
+    return try_download_from_cluster(get_cluster(), pinned_id);
+  }
+
+  // Stops replica 3, and starts replica 2 with a log that needs a snapshot. Returns the time until that is current.
+  Nanoseconds complete_majority_with_snapshot() {
+    crash_nodes({2});
+    while (get_status(1).first_retained_index <= 50) {
+      commit_commands(1, 1000);
+      advance_time(10 * kMillisecond);
     }
+    commit_commands(200, 1000);
+    crash_nodes({3});
+    start_nodes({2});
+    const Nanoseconds start_ns = get_now_ns();
+    const Index index = get_status(1).commit_index;
+    wait_until("replica 2 is current", [&] { return get_status(2).applied_index >= index; });
+    return get_now_ns() - start_ns;
   }
 
   ReplicaIds list_diverged_nodes() {
@@ -144,18 +172,7 @@ TEST_F(StateCheckScenario, SealedVoterServesItsSnapshotAtOnce) {
 
 TEST_F(StateCheckScenario, FollowerThatCompletesTheMajorityGetsASnapshotAtOnce) {
   start_cluster({.replica_count = 3});
-  crash_nodes({2});
-  while (get_status(1).first_retained_index <= 50) {
-    commit_commands(1, 1000);
-    advance_time(10 * kMillisecond);
-  }
-  commit_commands(200, 1000);
-  crash_nodes({3});
-  start_nodes({2});
-  const Nanoseconds start_ns = get_now_ns();
-  const Index index = get_status(1).commit_index;
-  wait_until("replica 2 is current", [&] { return get_status(2).applied_index >= index; });
-  EXPECT_LT(get_now_ns() - start_ns, 10 * get_cluster().get_config().election_timeout_ns);
+  EXPECT_LT(complete_majority_with_snapshot(), 10 * get_cluster().get_config().election_timeout_ns);
 }
 
 // The leader gets no second checksum, as among voters of version 0.4, so only the timeout ends the wait.
@@ -201,36 +218,131 @@ TEST_F(StateCheckScenario, SubscriberPrefersAReplicaToAnObserversUnconfirmedSnap
   EXPECT_EQ(checksum, try_download_snapshot(2));
 }
 
-TEST_F(StateCheckScenario, KnownIssuePinnedObserverServesNoUnconfirmedSnapshot) {
+TEST_F(StateCheckScenario, PinnedObserverServesNoUnconfirmedSnapshot) {
   start_with_flipped_bit(4, {.replica_count = 3, .observer_count = 1});
   save_snapshots();
-  check_known_issue(!try_download_snapshot(4), "an observer cannot request a comparison of the states");
+  EXPECT_FALSE(try_download_snapshot(4));
+  EXPECT_EQ(list_diverged_nodes(), ReplicaIds{4});
 }
 
-TEST_F(StateCheckScenario, KnownIssueFollowerThatCompletesTheMajorityGetsNoDivergedSnapshot) {
-  start_with_flipped_bit(1);
-  crash_nodes({2});
-  while (get_status(1).first_retained_index <= 50) {
-    commit_commands(1, 1000);
-    advance_time(10 * kMillisecond);
-  }
-  commit_commands(200, 1000);
-  crash_nodes({3});
-  start_nodes({2});
-  bool has_loaded_flipped_bit = false;
-  try {
-    advance_time(10 * get_cluster().get_config().election_timeout_ns);
-  } catch (const std::exception& error) {
-    ASSERT_TRUE(std::string_view(error.what()).starts_with("loaded a corrupt snapshot")) << error.what();
-    has_loaded_flipped_bit = true;
-  }
-  check_known_issue(!has_loaded_flipped_bit, "no state record can commit before the follower has the snapshot");
+TEST_F(StateCheckScenario, ObserverBehindAnObserverGetsItsSnapshotConfirmed) {
+  start_cluster({.replica_count = 3, .observer_count = 2});
+  crash_nodes({5});
+  get_cluster().get_config().nodes.back().parents = {4};
+  start_nodes({5});
+  converge_cluster();
+  save_snapshots();
+  const Nanoseconds start_ns = get_now_ns();
+  EXPECT_TRUE(try_download_snapshot(5));
+  EXPECT_LT(get_now_ns() - start_ns, 10 * get_cluster().get_config().election_timeout_ns);
+  EXPECT_GT(get_status(5).state_checksum_index, get_status(5).snapshot_index);
 }
 
-TEST_F(StateCheckScenario, KnownIssueEmbeddedStateIsCompared) {
+TEST_F(StateCheckScenario, ObserverWithoutASourceServesItsSnapshot) {
+  start_cluster({.replica_count = 3, .observer_count = 1});
+  converge_cluster();
+  save_snapshots();
+  crash_nodes({1, 2, 3});
+  EXPECT_TRUE(try_download_snapshot(4));
+  start_nodes({1, 2, 3});
+}
+
+TEST_F(StateCheckScenario, MajorityWithACopyServesASnapshotWithoutATimeout) {
+  start_cluster({.replica_count = 3});
+  complete_majority_with_snapshot();
+  save_snapshots();
+  const Nanoseconds start_ns = get_now_ns();
+  EXPECT_TRUE(try_download_snapshot(2));
+  EXPECT_LT(get_now_ns() - start_ns, 10 * get_cluster().get_config().election_timeout_ns);
+}
+
+TEST_F(StateCheckScenario, CopyCountsOnceAllVotersHaveAgreed) {
+  start_with_padding({.replica_count = 3});
+  complete_majority_with_snapshot();
+  start_nodes({3});
+  advance_time(kCheckIntervalNs + kSecond);
+  flip_bit(3);
+  advance_time(kCheckIntervalNs + kSecond);
+  EXPECT_EQ(list_diverged_nodes(), ReplicaIds{3});
+}
+
+TEST_F(StateCheckScenario, EmbeddedStateIsCompared) {
   start_with_flipped_bit(2, {.replica_count = 3, .node = {.is_embedded = true}});
   advance_time(kCheckIntervalNs + kSecond);
-  check_known_issue(list_diverged_nodes() == ReplicaIds{2}, "only `admin checksum` compares embedded states");
+  EXPECT_EQ(list_diverged_nodes(), ReplicaIds{2});
+}
+
+TEST_F(StateCheckScenario, SecondInstanceServesNoDivergedSnapshot) {
+  start_with_flipped_bit(2, {.replica_count = 3, .node = {.is_embedded = true, .forces_second_instance = true}});
+  save_snapshots();
+  EXPECT_FALSE(try_download_snapshot(2));
+  EXPECT_EQ(list_diverged_nodes(), ReplicaIds{2});
+  EXPECT_TRUE(try_download_snapshot(3));
+}
+
+// Its state is one value that no result shows. The History would not let a node load a flipped bit of the usual
+// machine.
+class ConstantStateMachine final : public StateMachine {
+ public:
+  template <std::uint64_t kValue>
+  static const StateMachineType& get_type() {
+    static const StateMachineType type{.name = "payments", .create = [](const auto& /*options*/, auto& /*memory*/) {
+                                         return std::make_unique<ConstantStateMachine>(kValue);
+                                       }};
+    return type;
+  }
+
+  explicit ConstantStateMachine(std::uint64_t value) : value_(value) {}
+  std::size_t apply_command(const CommandContext& /*context*/, Bytes /*command*/, ResultBuffer /*result*/) override {
+    return 0;
+  }
+  void save_snapshot(SnapshotOutput& output) const override { output.write_bytes(view_bytes(value_)); }
+  void load_snapshot(SnapshotInput& input) override { input.read_bytes(view_mutable_bytes(value_)); }
+
+ private:
+  std::uint64_t value_;
+};
+
+using CopiedStateScenario = PaymentScenario;
+
+TEST_F(CopiedStateScenario, CopyOfADivergedSnapshotDoesNotOutvoteTheThirdVoter) {
+  start_cluster(kVersion1);
+  allow_divergence();
+  for (const ReplicaId id : {1, 2, 3}) {
+    get_node(id).crash_process();
+    get_node(id).set_state_machine_type(id == 1 ? ConstantStateMachine::get_type<1>()
+                                                : ConstantStateMachine::get_type<0>());
+    get_node(id).start_process();
+    get_cluster().advance_time(kSecond);
+  }
+  ASSERT_TRUE(transfer_leadership(1));
+  get_node(2).crash_process();
+  RawClient client(get_cluster(), 1);
+  const SessionId session_id = client.register_session();
+  const std::array<std::byte, 1000> command{};
+  for (Sequence sequence = 1; sequence < 1000; ++sequence) {
+    client.send_request(RequestType::kCommand, {.session_id = session_id, .sequence = sequence, .mark = sequence},
+                        command);
+    ASSERT_EQ(client.receive_reply().header.status, Status::kOk);
+    get_cluster().advance_time(10 * kMillisecond);
+  }
+  get_node(3).crash_process();
+  get_node(2).start_process();
+  get_cluster().advance_time(5 * kSecond);
+  ASSERT_GT(get_node(2).get_status().first_retained_index, 100);
+  get_node(2).crash_process();
+  get_node(2).start_process();
+  get_cluster().advance_time(kSecond);
+  save_snapshots();
+  get_cluster().advance_time(kCheckIntervalNs);
+
+  get_node(3).start_process();
+  get_cluster().advance_time(kSecond);
+  save_snapshots();
+  for (const ReplicaId id : {1, 2, 3}) {
+    EXPECT_FALSE(try_download_from_cluster(get_cluster(), id)) << id;
+    EXPECT_EQ(get_result_state(id), ResultState::kConsistent);
+  }
 }
 
 }  // namespace
