@@ -54,10 +54,14 @@ const NodeStatus* ClusterView::find_node(ReplicaId id) const {
 std::vector<DetailedNode> ClusterView::list_detailed_nodes(NodeSet set) const {
   std::vector<DetailedNode> nodes;
   for (const NodeStatus& node : nodes_) {
-    if (node.details && (set == NodeSet::kAll || is_observer(node.id) == (set == NodeSet::kObservers)))
+    if (node.details && !is_removed(node) && (set == NodeSet::kAll || is_observer(node.id) == (set == NodeSet::kObservers)))
       nodes.push_back({node.id, node.status, *node.details, get_type(node.id)});
   }
   return nodes;
+}
+
+bool ClusterView::is_removed(const NodeStatus& node) const {
+  return has_leader() && node.id != leader_id_ && !is_observer(node.id) && get_membership().has_removed(node.id);
 }
 
 const StateMachineType& ClusterView::get_type(ReplicaId id) const {

@@ -26,9 +26,12 @@ class ClusterView {
   [[nodiscard]] const NodeStatuses& get_nodes() const { return nodes_; }
   // Returns null unless the node has answered.
   [[nodiscard]] const NodeStatus* find_node(ReplicaId id) const;
+  // Omits those for which is_removed holds.
   [[nodiscard]] std::vector<DetailedNode> list_detailed_nodes(NodeSet set = NodeSet::kAll) const;
   // According to the configuration, since the node may not answer.
   [[nodiscard]] bool is_observer(ReplicaId id) const { return std::ranges::count(observer_ids_, id) > 0; }
+  // Returns whether a leader runs without this former member, which then affects nothing.
+  [[nodiscard]] bool is_removed(const NodeStatus& node) const;
   // Precondition: `id` is in get_nodes().
   [[nodiscard]] const StateMachineType& get_type(ReplicaId id) const;
 

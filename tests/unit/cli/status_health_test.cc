@@ -85,6 +85,14 @@ TEST_F(StatusHealthTest, ReplicasAndObserversOfRefusedVersionsAreNamed) {
               testing::Contains(HasSubstr("refuse those before 0.3.0: 0.1 on node 1; 0.2.0 on node 3")));
 }
 
+TEST_F(StatusHealthTest, RemovedReplicaThatStillRunsCausesNoWarning) {
+  set_voter_count(1);
+  get_status(1).membership.highest_used_id = 3;
+  get_details(3).version = {"0.4.0"};
+  get_details(3).local_settings.max_sessions = 4;
+  EXPECT_THAT(get_warnings(), IsEmpty());
+}
+
 TEST_F(StatusHealthTest, UnreachableObserverIsNamedOnlyWhileAnIncreaseIsPending) {
   set_unreachable(3);
   EXPECT_THAT(get_warnings(3), IsEmpty());
