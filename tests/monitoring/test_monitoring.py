@@ -180,8 +180,8 @@ def test_stopped_archiver_is_reported_once_the_log_wraps(deployment):
 
 def test_leader_reports_no_lag_of_a_replica_that_it_has_never_heard(deployment):
     cluster = deployment.cluster
-    leader_id = wait_until(lambda: json.loads(cluster.run("status", "--json")).get("leader_id"))
-    cluster.stop_nodes([leader_id])
+    cluster.stop_nodes([3])
+    wait_until(lambda: cluster.run_command("admin", "transfer-leadership").returncode == 0)
     # All samples of one scrape have the same time, so this compares what one leader reported at once.
-    silent = f'(flatlog_follower_answering{{follower="{leader_id}"}} == 0)'
+    silent = '(flatlog_follower_answering{follower="3"} == 0)'
     wait_until(lambda: deployment.run_query(f"{silent} unless flatlog_follower_lag_entries"))
