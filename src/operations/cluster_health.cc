@@ -52,7 +52,8 @@ void check_clocks(const ClusterView& view, Warnings& warnings) {
 void check_versions(const ClusterView& view, Warnings& warnings) {
   NodesByValue versions;
   for (const NodeStatus& node : view.get_nodes()) {
-    if (const std::optional<std::string> version = get_version(node); version && !view.is_removed(node)) versions[*version].push_back(node.id);
+    if (const std::optional<std::string> version = get_version(node); version && !view.is_removed(node))
+      versions[*version].push_back(node.id);
   }
   if (versions.size() > 1)
     warnings.push_back(fmt::format("the versions differ: {}. Finish the upgrade", describe_values(versions)));

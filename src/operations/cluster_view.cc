@@ -54,7 +54,8 @@ const NodeStatus* ClusterView::find_node(ReplicaId id) const {
 std::vector<DetailedNode> ClusterView::list_detailed_nodes(NodeSet set) const {
   std::vector<DetailedNode> nodes;
   for (const NodeStatus& node : nodes_) {
-    if (node.details && !is_removed(node) && (set == NodeSet::kAll || is_observer(node.id) == (set == NodeSet::kObservers)))
+    if (node.details && !is_removed(node) &&
+        (set == NodeSet::kAll || is_observer(node.id) == (set == NodeSet::kObservers)))
       nodes.push_back({node.id, node.status, *node.details, get_type(node.id)});
   }
   return nodes;
