@@ -15,8 +15,9 @@ namespace {
 
 // Followed by the revocations.
 struct FileHeader {
-  std::uint64_t checksum = 0;  // Of the revocations, seeded with the index.
+  std::uint64_t checksum = 0;  // Of the revocations, seeded with the sum of the other fields.
   Index index = 0;
+  ClusterId cluster_id = 0;
 };
 
 }  // namespace
@@ -37,8 +38,8 @@ bool merge_revocations(std::vector<CertificateStamp>& revocations, std::span<con
   return has_changed;
 }
 
-RevocationFile::RevocationFile(std::filesystem::path path)
-    : path_(std::move(path)), marker_path_(path_.native() + ".outdated") {
+RevocationFile::RevocationFile(std::filesystem::path path, ClusterId cluster_id)
+    : path_(std::move(path)), marker_path_(path_.native() + ".outdated"), cluster_id_(cluster_id) {
   std::error_code error;
   is_outdated_ = std::filesystem::exists(marker_path_, error);
   std::ifstream input(path_, std::ios::binary);
@@ -49,9 +50,11 @@ RevocationFile::RevocationFile(std::filesystem::path path)
   const Bytes file = std::as_bytes(std::span(text.view()));
   const auto header = load_extended_struct<FileHeader>(file);
   const Bytes content = file.subspan(std::min(file.size(), sizeof(header)));
-  if (header.checksum != compute_checksum(content, header.index) || content.size() % sizeof(CertificateStamp) != 0) {
+  if (header.checksum != compute_checksum(content, header.index + header.cluster_id) ||
+      content.size() % sizeof(CertificateStamp) != 0) {
     throw_error("{} is damaged; delete it to take the revocations from the cluster", path_.native());
   }
+  if (header.cluster_id != cluster_id_) return;
   std::vector<CertificateStamp> revocations(content.size() / sizeof(CertificateStamp));
   copy_bytes(std::as_writable_bytes(std::span(revocations)), content);
   merge_revocations(revocations_, revocations);
@@ -65,7 +68,7 @@ void RevocationFile::add_revocations(std::span<const CertificateStamp> revocatio
   index_ = std::max(index_, index);
   const Bytes content = std::as_bytes(std::span(revocations_));
   std::vector<std::byte> file(sizeof(FileHeader));
-  store_struct(file, FileHeader{compute_checksum(content, index_), index_});
+  store_struct(file, FileHeader{compute_checksum(content, index_ + cluster_id_), index_, cluster_id_});
   file.insert(file.end(), content.begin(), content.end());
   // It has no secret, and a service must be able to read what root writes.
   replace_file(path_, file, std::filesystem::perms{0644});

@@ -21,8 +21,9 @@ inline std::filesystem::path get_revocation_path(const std::filesystem::path& tl
 // A stored list of revocations, which only grows. Its methods throw Error.
 class RevocationFile {
  public:
-  // A missing file is an empty list.
-  explicit RevocationFile(std::filesystem::path path);
+  // A missing file is an empty list, and so is that of another `cluster_id`, which may be 0 in a directory that belongs
+  // to one cluster.
+  explicit RevocationFile(std::filesystem::path path, ClusterId cluster_id = 0);
 
   [[nodiscard]] bool is_stored() const { return is_stored_; }
   [[nodiscard]] const std::vector<CertificateStamp>& get_revocations() const { return revocations_; }
@@ -37,6 +38,7 @@ class RevocationFile {
  private:
   std::filesystem::path path_;
   std::filesystem::path marker_path_;  // An empty file, which exists while is_outdated_.
+  ClusterId cluster_id_;
   std::vector<CertificateStamp> revocations_;
   Index index_ = 0;
   bool is_stored_ = false;

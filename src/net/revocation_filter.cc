@@ -20,7 +20,7 @@ constexpr std::size_t kRenewalRoundCount = 16;
 
 void RevocationFilter::load_files(TlsContext& tls) {
   set_authorities(tls.list_authority_ids());
-  add_revocations(RevocationFile(get_revocation_path(tls.get_directory())).get_revocations());
+  add_revocations(RevocationFile(get_revocation_path(tls.get_directory()), tls.get_cluster_id()).get_revocations());
 }
 
 void RevocationFilter::reload_files(TlsContext& tls) {

@@ -50,6 +50,7 @@ class TlsContext {
   [[nodiscard]] const std::atomic<bool>* find_promotion_flag(const SSL& ssl) const;
 
   [[nodiscard]] std::set<AuthorityId> list_authority_ids();
+  [[nodiscard]] ClusterId get_cluster_id() const { return cluster_id_; }
   [[nodiscard]] std::filesystem::path get_directory() const { return files_.ca_path.parent_path(); }
 
   // Loads the files again if they differ from those in use. If they are invalid, logs why and keeps the previous ones

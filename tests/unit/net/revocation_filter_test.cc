@@ -51,12 +51,24 @@ TEST_F(RevocationFilterTest, ClientEnforcesTheFileAtOnceAndAfterARestart) {
   const auto connections = connect_pair(add_network(options));
   const CertificateStamp stamp = read_certificate_stamp(server_options_.tls->certificate_path, kClusterId);
   const std::filesystem::path path = get_revocation_path(directory_.get_path() / "gateway");
-  RevocationFile(path).add_revocations({&stamp, 1}, 5);
+  RevocationFile(path, kClusterId).add_revocations({&stamp, 1}, 5);
   EXPECT_TRUE(wait_until([&] { return is_closed(*connections[1]); }));
   EXPECT_THAT(dial_server(add_network(options)).error, testing::HasSubstr("is revoked"));
 
   std::ofstream(path, std::ios::app) << "damage";
   EXPECT_THAT([&] { add_network(options); }, match_error("is damaged"));
+}
+
+TEST_F(RevocationFilterTest, FileOfAnotherClusterIsIgnoredAndReplaced) {
+  start_server();
+  const LinuxNetworkOptions options = copy_dialer_options("gateway");
+  const CertificateStamp stamp = read_certificate_stamp(server_options_.tls->certificate_path, kClusterId);
+  const std::filesystem::path path = get_revocation_path(directory_.get_path() / "gateway");
+  RevocationFile(path, kClusterId + 1).add_revocations({&stamp, 1}, 5);
+  EXPECT_EQ(dial_server(add_network(options)).error, "");
+
+  RevocationFile(path, kClusterId).add_revocations(std::vector<CertificateStamp>{{7, 20}}, 1);
+  EXPECT_THAT(RevocationFile(path, kClusterId).get_revocations(), testing::ElementsAre(CertificateStamp{7, 20}));
 }
 
 TEST(RevocationFileTest, ListOnlyGrowsAndKeepsItsMark) {
