@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "audit/discarding_view.h"
 #include "protocol/capacities.h"
 #include "session/snapshot_buffer.h"
 
@@ -101,7 +102,8 @@ void GrowingState::apply_entry(const Entry& entry) {
     const auto settings = load_struct<ClusterSettings>(entry.payload);
     if (!has_capacity_for(instance_->state, settings)) {
       SnapshotBuffer snapshot;
-      instance_->state.save_snapshot(snapshot);
+      DiscardingView view;
+      instance_->state.save_view(view, snapshot);
       instance_ = create_instance(settings);
       instance_->state.load_snapshot(snapshot);
     }
