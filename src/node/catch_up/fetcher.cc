@@ -12,13 +12,15 @@ namespace {
 constexpr Nanoseconds kPollIntervalNs = 2 * kMillisecond;
 constexpr Nanoseconds kMaxBurstNs = 2 * kMillisecond;
 constexpr Nanoseconds kLogIntervalNs = kSecond;
-constexpr Nanoseconds kDiskFullRetryIntervalNs = kSecond;
+constexpr Nanoseconds kDiskErrorRetryIntervalNs = kSecond;
 constexpr Nanoseconds kParallelFetchRetryIntervalNs = 20 * kSecond;
 constexpr double kLogTimeSpeedup = 2.5;
 constexpr std::size_t kMaxRateDoublingCount = 4;
 
 // Makes the fetcher start again from the replica's next index.
 struct FetchInterrupted {};
+// The stored copy of a download differs from the snapshot that was received.
+struct DownloadDamaged {};
 
 [[noreturn]] void throw_other_history(bool is_observer, Index commit_index) {
   throw_error(
@@ -86,11 +88,19 @@ void Fetcher::run_step() {
     if (needs_first_snapshot_) replica_.clock.sleep_for(replica_.config.election_timeout_ns / 2);
   } catch (const FetchInterrupted&) {
     stream_.reset();
+  } catch (const DownloadDamaged&) {
+    postpone_download();
   } catch (const DiskFull& error) {
     log_message(LogLevel::kError, "replica {} cannot store a snapshot, and retries: {}", replica_.id, error.what());
-    stream_.reset();
-    replica_.clock.sleep_for(kDiskFullRetryIntervalNs);
+    postpone_download();
   }
+}
+
+// A higher rate does not help against a failing disk, and would only load the source.
+void Fetcher::postpone_download() {
+  stream_.reset();
+  snapshot_attempt_count_ = 0;
+  replica_.clock.sleep_for(kDiskErrorRetryIntervalNs);
 }
 
 // Only the file has the new address of a node that has moved, and no leader dials an observer.
@@ -257,7 +267,7 @@ void Fetcher::fetch_snapshot() {
     log_message(LogLevel::kInfo, "replica {} downloads a snapshot: index={} size_bytes={}", replica_.id,
                 snapshot.last_id.index, snapshot.size_bytes);
     const auto download = [&](SnapshotOutput& output) { copy_snapshot(snapshot, input, output); };
-    if (!target_.install_snapshot(term, input, download)) throw FetchInterrupted();
+    if (!target_.install_snapshot(term, input, download)) throw DownloadDamaged();
   });
   if (info && target_.wait_for_committed_id() != info->last_id)
     seek_after_committed_entry(*stream_, target_, replica_.published);

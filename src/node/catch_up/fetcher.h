@@ -37,6 +37,7 @@ class Fetcher final : public Task {
   void publish_source();
   void publish_up_to_date_time();
   void fetch_snapshot();
+  void postpone_download();
   void copy_snapshot(const SnapshotInfo& info, SnapshotInput& input, SnapshotOutput& output);
   void log_disconnect(const Disconnect& disconnect);
   // Sleeps as needed for the work so far to have taken the sum of its `duration_ns`.

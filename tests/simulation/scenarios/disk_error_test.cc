@@ -214,6 +214,27 @@ TEST_F(DiskErrorScenario, DownloadToAFullSnapshotVolumeIsRetried) {
   converge_cluster();
 }
 
+TEST_F(DiskErrorScenario, DownloadThatCannotBeReadBackIsRetriedWithABackoff) {
+  start_cluster({.replica_count = 3});
+  crash_nodes({3});
+  commit_commands(200, 1000);
+  SimulatedDisk& disk = get_node(3).get_disk();
+  std::size_t operation_count = 0;
+  disk.set_operation_hook([&] {
+    ++operation_count;
+    disk.fail_block_reads("snapshot-0", kDiskBufferAlignment);
+  });
+  start_nodes({3});
+  advance_time(kSecond);
+  operation_count = 0;
+  advance_time(3 * kSecond);
+  ASSERT_EQ(get_status(3).snapshot_index, 0);
+  EXPECT_GT(operation_count, 0);
+  EXPECT_LE(operation_count, 30);
+  disk.set_operation_hook({});
+  converge_cluster();
+}
+
 TEST_F(DiskErrorScenario, TruncatedDownloadIsRepeated) {
   start_cluster({.replica_count = 3});
   crash_nodes({3});
