@@ -84,6 +84,7 @@ void Snapshotter::run_as_owner(void (Snapshotter::*action)()) {
     (this->*action)();
   } catch (const SaveAborted&) {
     log_message(LogLevel::kInfo, "replica {} abandons its snapshot for a newer one", replica_.id);
+    needs_retry_ = true;  // The download may fail. Otherwise load_snapshot resets this.
   }
   is_saving_ = false;
   writer_owner_ = Owner::kNone;

@@ -47,6 +47,30 @@ TEST_F(FilesDuringSaveScenario, RenameIsReportedAndEndsWhenItIsUndone) {
   commit_commands(1);
 }
 
+class AbandonedSaveScenario : public Scenario {};
+
+TEST_F(AbandonedSaveScenario, RequestedSaveBeginsAgainIfTheDownloadThatEndedItFails) {
+  ClusterOptions options{.replica_count = 3};
+  options.config.snapshot_bytes_per_s = options.config.catch_up_bytes_per_s = 16 * kKibibyte;
+  options.config.state_machine_options = {{"capacity", 1}, {"snapshot_padding_bytes", 160 * kKibibyte}};
+  start_cluster(options);
+  const Index index = send_request(1, RequestType::kCheckpoint, view_bytes(CheckpointRequest{1})).header.index;
+  converge_cluster();
+  set_partition({3});
+  advance_time(3 * kSecond);  // The connections time out, so replica 3 gets no entries that make a save due.
+  commit_commands(400, 1000);
+  ASSERT_EQ(get_status(3).is_saving_snapshot, 1);
+  get_node(3).get_disk().set_extra_latency(20 * kMillisecond);  // A node that fetches saves without pauses.
+  heal_network();
+  wait_until("a download ends the save", [&] { return get_status(3).is_saving_snapshot == 0; });
+  ASSERT_LT(get_status(3).snapshot_index, index);
+  set_partition({3});
+  advance_time(30 * kSecond);
+  EXPECT_GE(get_status(3).snapshot_index, index);
+  heal_network();
+  converge_cluster();
+}
+
 class CorruptSnapshotScenario : public Scenario {};
 
 TEST_F(CorruptSnapshotScenario, SaveOfTheOnlyMemberKeepsTheLastIntactSnapshot) {
