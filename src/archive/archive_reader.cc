@@ -317,6 +317,11 @@ Index ArchiveReader::find_entry_above(Index index) const {
   return base_index == indexes.end() ? kMaxIndex : *base_index + 1;
 }
 
+bool is_empty_incomplete_backup(const std::filesystem::path& directory) {
+  return list_archive_files(directory, ArchiveFileType::kEntries).empty() &&
+         list_archive_files(directory, ArchiveFileType::kSnapshot).empty() && has_incomplete_backup_name(directory);
+}
+
 void load_snapshot_file(const ArchiveFileName& name, const std::function<void(SnapshotInput&)>& load_content) {
   verify_snapshot(ArchiveFile(name, ArchiveFile::Access::kRead));
   ArchiveFile file(name, ArchiveFile::Access::kRead);

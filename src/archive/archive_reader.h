@@ -242,6 +242,9 @@ class ArchiveCursor {
   std::optional<EntryFileReader> reader_;  // Of file_.
 };
 
+// Returns whether `directory` is what a backup leaves if it is killed before it has published a file.
+bool is_empty_incomplete_backup(const std::filesystem::path& directory);
+
 // Verifies one snapshot file, and passes it to `load_content`. Throws Error before that call if it is corrupt.
 void load_snapshot_file(const ArchiveFileName& name, const std::function<void(SnapshotInput&)>& load_content);
 

@@ -60,9 +60,10 @@ std::vector<ReplicaId> StoppedCluster::seal_survivors() {
   return seal_.get_replica_ids();
 }
 
-RecoveryResult StoppedCluster::recover_log(const std::vector<ReplicaId>& survivor_ids, const BackupOptions& options,
+RecoveryResult StoppedCluster::recover_log(const std::vector<ReplicaId>& survivor_ids, BackupOptions options,
                                            ReplacementCluster& replacement) {
   check_survivors(survivor_ids, options);
+  std::erase_if(options.source_directories, is_empty_incomplete_backup);
   std::filesystem::path backup_directory;
   try {
     backup_directory = replacement.create_files();

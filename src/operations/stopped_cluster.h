@@ -43,7 +43,7 @@ class StoppedCluster {
   std::vector<ReplicaId> seal_survivors();
   // Seals them, backs up their logs, and restores the backup as `replacement`. Each of `survivor_ids` must contribute
   // its log. After an Error, it has sealed none.
-  RecoveryResult recover_log(const std::vector<ReplicaId>& survivor_ids, const BackupOptions& options,
+  RecoveryResult recover_log(const std::vector<ReplicaId>& survivor_ids, BackupOptions options,
                              ReplacementCluster& replacement);
 
  private:

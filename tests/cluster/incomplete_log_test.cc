@@ -235,6 +235,32 @@ TEST(IncompleteLogTest, KilledBackupRestoresOnlyToAnExplicitIndex) {
   EXPECT_THAT(restored.run_command({"restore", "--from", backup, "--to", "10"}), Succeeds());
 }
 
+TEST(IncompleteLogTest, RecoverAcceptsABackupThatWasKilledBeforeItsFirstFile) {
+  const TemporaryDirectory directory;
+  TestCluster cluster;
+  cluster.start_cluster();
+  wait_for_write(cluster, 3, cluster.deposit_amount(1, 5).at("index"));
+  const fs::path backup = directory.get_path() / "backup.incomplete-12";
+  fs::create_directory(backup);
+  std::ofstream(backup / "incomplete.tmp") << "the first bytes of a snapshot";
+  restart_only(cluster, {3});
+  const auto run_recover = [&](const fs::path& source, const char* name) {
+    return cluster.run_command({"recover", "--survivors", "3", "--lost-replicas", "1,2", "--replicas", "1",
+                                "--base-port", "0", "--from", source, "--directory", directory.get_path() / name});
+  };
+
+  // Another empty directory may be the mount point of a missing archive, and a snapshot may be the only copy.
+  fs::create_directory(directory.get_path() / "archive");
+  EXPECT_THAT(run_recover(directory.get_path() / "archive", "first"), FailsWith("has no .entries file"));
+  const fs::path snapshot_path = backup / fmt::format("{:020}.snapshot", 9);
+  std::ofstream(snapshot_path).close();
+  EXPECT_THAT(run_recover(backup, "second"), FailsWith("has no .entries file"));
+  fs::remove(snapshot_path);
+  ASSERT_THAT(run_recover(backup, "new"), Succeeds());
+  EXPECT_THAT(run_flatlog({"ledger", "list", "--archive", directory.get_path() / "new/backup"}).output,
+              testing::HasSubstr("\"posted\":5"));
+}
+
 TEST(IncompleteLogTest, RecoverSizesTheTablesForItsPeakRate) {
   const TemporaryDirectory directory;
   TestCluster cluster;
