@@ -4,7 +4,7 @@
 changes, 3 starts too, and no member reaches them. They elect a second leader, and a client that finds it loses commands.
 The [first fix](bugs/membership/removed-replicas-elect-leader.md) tells removed replicas of their removal, so it needs a link to a member, or
 a replica that was still running when its removal committed. A simulator scenario with a partition and without that luck
-broke a safety property of the history checker (`OldDisksWithOldStateDirectoriesCommitConflictingEntries`).
+broke a safety property of the history checker (`KnownIssueOldDisksWithOldStateDirectoriesCommitConflictingEntries`).
 
 **A wrong conclusion.** The first fix said that no replica can decide this, because disks and messages equal those of an
 ordinary reboot. That holds only for what is on the data volume. Replicas 1 and 2 took part in the later changes, and have a

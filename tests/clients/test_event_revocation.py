@@ -4,6 +4,7 @@ import shutil
 import socket
 import ssl
 import subprocess
+import time
 
 import pytest
 from local_cluster import EXECUTABLE, TIMEOUT_S, wait_until
@@ -32,17 +33,20 @@ def is_served(instance, context):
         return False
 
 
+def revoke_certificate(cluster, operator_directory, name):
+    """The operator has another tls_directory, so the instance does not get the file that the command writes."""
+    shutil.copytree(cluster.config_path.parent / "tls", operator_directory / "tls")
+    shutil.copy(cluster.config_path, operator_directory)
+    subprocess.run([EXECUTABLE, "admin", "revoke", "--name", name, "--config", "cluster.toml"],
+                   cwd=operator_directory, check=True)
+
+
 def test_instance_with_a_revoked_certificate_serves_nobody_until_it_is_current(instance, tmp_path_factory):
     cluster = instance.cluster
     leaked_context, other_context = create_context(instance, "subscriber"), create_context(instance, "reports")
     assert is_served(instance, leaked_context)
     instance.stop()
-    # The operator has another tls_directory, so the instance does not get the file that the command writes.
-    operator_directory = tmp_path_factory.mktemp("operator")
-    shutil.copytree(cluster.config_path.parent / "tls", operator_directory / "tls")
-    shutil.copy(cluster.config_path, operator_directory)
-    subprocess.run([EXECUTABLE, "admin", "revoke", "--name", "subscriber", "--config", "cluster.toml"],
-                   cwd=operator_directory, check=True)
+    revoke_certificate(cluster, tmp_path_factory.mktemp("operator"), "subscriber")
 
     start_history(instance)
     assert not is_served(instance, leaked_context)
@@ -51,6 +55,20 @@ def test_instance_with_a_revoked_certificate_serves_nobody_until_it_is_current(i
     start_history(instance)
     wait_until(lambda: is_served(instance, other_context))
     assert not is_served(instance, leaked_context)
+
+
+# Not strict: a starved instance may not serve within the time.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only a voter can report the revocation")
+def test_revoked_instance_serves_nobody_while_no_voter_answers(instance, tmp_path_factory):
+    context = create_context(instance, "reports")
+    instance.stop()
+    revoke_certificate(instance.cluster, tmp_path_factory.mktemp("operator"), "events")
+    instance.cluster.kill_nodes()
+    start_history(instance)
+    deadline_s = time.monotonic() + 10  # Twice the timeout of a handshake.
+    while time.monotonic() < deadline_s:
+        assert not is_served(instance, context)
+        time.sleep(0.1)
 
 
 def test_removal_of_the_ca_closes_open_connections(instance):

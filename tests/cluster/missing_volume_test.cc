@@ -7,6 +7,8 @@
 #include "cluster/test_cluster.h"
 #include "config/config_file.h"
 #include "provision/external_files.h"
+#include "provision/rebuild_record_files.h"
+#include "support/known_issue.h"
 
 namespace flatlog::cluster_test {
 namespace {
@@ -151,6 +153,28 @@ TEST_F(UnmountedVolumeTest, ReplicaIsRebuiltBelowAnAbandonedVolume) {
   ASSERT_THAT(cluster_.run_command({"format", "--join", "--abandon-volume", "--replica", "1"}), Succeeds());
   cluster_.get_nodes().start_node(1);
   cluster_.wait_for_convergence();
+}
+
+TEST_F(UnmountedVolumeTest, KnownIssueReplicasWithoutRecordsResumeFromAbandonedVolumes) {
+  cluster_.deposit_amount(1, 1);
+  for (ReplicaId id = 1; id <= kReplicaCount; ++id) {
+    reboot_without_volume(id);
+    ASSERT_THAT(cluster_.run_command({"format", "--join", "--abandon-volume", "--replica", std::to_string(id)}),
+                Succeeds());
+    cluster_.get_nodes().start_node(id);
+    cluster_.wait_for_convergence();
+  }
+  cluster_.deposit_amount(1, 100);
+  const ClusterId cluster_id = load_config(cluster_.get_config_path()).cluster_id;
+  for (ReplicaId id = 1; id <= kReplicaCount; ++id) {
+    cluster_.reboot_node(id);
+    std::filesystem::remove(ExternalFiles(cluster_.get_config_path(), cluster_id, id).directory_record);
+    std::filesystem::remove_all(get_path("mount", id));
+    std::filesystem::create_directory_symlink(get_path("volume", id), get_path("mount", id));
+  }
+  remove_rebuild_records(cluster_id);
+  cluster_.get_nodes().start_nodes();
+  check_known_issue(cluster_.read_balance(1) == 101, "the deposit after the rebuilds is lost");
 }
 
 TEST_F(UnmountedVolumeTest, OnlyACopyFromAfterACleanStopSurvivesAReboot) {

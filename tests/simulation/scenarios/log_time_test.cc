@@ -410,6 +410,11 @@ TEST_F(LogTimeScenario, WrongClocksAfterAnOutageAddAtMostTheBound) {
   EXPECT_NEAR(measure_error_ns(), kMaxOutageStepNs, kSecond);
 }
 
+TEST_F(LogTimeScenario, KnownIssueWrongClocksAfterAnOutageAdvanceLogTime) {
+  reboot_all_hosts(0, all_ids_, kYear);
+  check_known_issue(measure_error_ns() < kSecond, "log time is ahead, so holds expire early");
+}
+
 TEST_F(LogTimeScenario, ClocksThatAreBehindAfterAnOutageDoNotStopLogTime) {
   reboot_all_hosts(0, all_ids_, -kYear);
   const double error_ns = measure_error_ns();

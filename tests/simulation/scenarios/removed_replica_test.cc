@@ -3,6 +3,7 @@
 
 #include "simulation/scenarios/scenario.h"
 #include "stream/stream_connection.h"
+#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -110,9 +111,15 @@ TEST_F(RemovedReplicaScenario, OldDisksThatReachNoMemberElectNoLeader) {
   expect_single_leader();
 }
 
-TEST_F(RemovedReplicaScenario, OldDisksWithOldStateDirectoriesCommitConflictingEntries) {
+TEST_F(RemovedReplicaScenario, KnownIssueOldDisksWithOldStateDirectoriesCommitConflictingEntries) {
   replace_founders();
-  EXPECT_THROW(count_elections_of_isolated_founders(), Violation);
+  bool is_correct = false;
+  try {
+    is_correct = count_elections_of_isolated_founders() == 0;
+  } catch (const Violation& violation) {
+    RecordProperty("violation", violation.what());
+  }
+  check_known_issue(is_correct, "removed replicas elect a second leader");
 }
 
 TEST_F(RemovedReplicaScenario, MemberWithADiskFromBeforeAChangeHelpsToRecover) {

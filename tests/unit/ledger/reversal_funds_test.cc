@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
+#include "support/known_issue.h"
 #include "test_card_ledger.h"
 
 namespace flatlog::ledger::card {
@@ -113,6 +114,21 @@ TEST_F(ReversalFundsTest, ReversalNeedsTheFundsThatAGatewayMayHaveTaken) {
     apply_message(kOperator, make_post(kCard, kAcquirer, 2));
     EXPECT_EQ(send_reversal(kGateway, post), kOk);
   }
+}
+
+TEST_F(ReversalFundsTest, KnownIssueReversalAfterARefundAndAPayoutLeavesTheCardholderDebited) {
+  const Request post = apply_message(kGateway, make_post(kCard, kAcquirer, 100));
+  apply_message(kGateway, make_post(kAcquirer, kBank, 1));
+  apply_message(kOperator, make_post(kAcquirer, kBank, 99));
+  send_reversal(kGateway, post);
+  check_known_issue(get_available(kCard) == kCreditLimit, "the reversal gets insufficient_funds");
+}
+
+TEST_F(ReversalFundsTest, KnownIssueReversalWithTheRoleClearingAfterAPayoutLeavesTheCardholderDebited) {
+  const Request post = apply_message(kOperator, make_post(kCard, kAcquirer, 100));
+  apply_message(kOperator, make_post(kAcquirer, kBank, 100));
+  send_reversal(kOperator, post);
+  check_known_issue(get_available(kCard) == kCreditLimit, "the reversal gets insufficient_funds");
 }
 
 TEST_F(ReversalFundsTest, ReversalOfASpentCreditTakesThatOfALaterPost) {
