@@ -149,6 +149,15 @@ def test_file_without_rows_binds_no_name(open_ledger):
     assert get_posted(ledger) == [-5, 5, 0]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file does not name its legacy encoding")
+def test_copy_in_another_legacy_encoding_is_not_booked_again(open_ledger):
+    cluster, ledger = open_ledger()
+    text = HEADER.strip() + ",reference\n1,2,5,840,Café\n"
+    load_bytes(cluster.config_path, text.encode("cp1252")).check_returncode()
+    load_bytes(cluster.config_path, text.encode("cp850"), name="tuesday")
+    assert get_posted(ledger) == [-5, 5, 0]
+
+
 def test_concurrent_loads_book_one_file_for_a_name_and_one_name_for_a_file(open_ledger, tmp_path):
     cluster, ledger = open_ledger()
     loads = [*((f"1,2,{100 + number},840\n", "one") for number in range(4)),

@@ -1,11 +1,21 @@
-# Two storage leads that showed no fault
+# Storage leads that were not fixed
 
-Both are from independent model reviews. Nothing was changed.
+All are from independent model reviews.
 
 **The race on `IORING_SQ_TASKRUN`** ([review.md](../../review.md)). With two writes in flight, the kernel may clear the flag after the second
 completion has set it. That completion then waits for the writer's next system call or interrupt. It is late, never early or lost, so
 no promise is affected. The writer now makes three system calls after each completion, which is when the flag can be lost, and each runs
-the queued work. This is from reading, and was not reproduced.
+the queued work. A program that polled two concurrent direct writes without system calls did not reproduce it on Linux 7.3: of 127,237 pairs, 3 completed more than 0.5 ms apart
+with the flag, and 8 with interrupts.
 
 **Page faults of hot threads in a rebuild** ([follower-faults.md](../../follower-faults.md)). One more rebuild, with 2,000,000 accounts on an
 overloaded host, had none. The two earlier sightings remain untraced.
+
+**The order of deletions in `NewClusterDirectory::discard_files`.** It now deletes `cluster.toml` and the data first, and saves the intent again. The directory has no other file when the intent is deleted. This is from reading.
+
+**An archiver opens every file at its start.** This is real. With 15,000 files, which is about a day of the card peak, the start took 0.5 s, and 2.2 s without the page cache, on a loaded machine.
+A binary search would bound `read_last_term_start`, but `find_missing_snapshot_index` must read each header: releases before 0.3 recorded a pending snapshot only there, and no file shows that the search has been done.
+A fix needs such a file, or a search beside the appends. Neither was attempted. `ArchiveTest.KnownIssueStartOpensEveryFile` shows it.
+
+**The fifth replaying subscriber rereads a batch for each frame.** `LogReaderTest.ContinuesInsideAndAfterABatchWhenItsCacheWasReleased` shows the repeated reads. They are the documented price of a bounded cache.
+By the defaults, a batch of 16 MiB, which only a stall or a bulk load writes, would be read 128 times. That was not measured.

@@ -42,3 +42,43 @@ An independent model compared 0.4.0's tests and guarantees with their history. T
 | Log time holds only within the bounds on early expiry | Kept: after reboots, a longer outage and a step of the wall clocks leave the same disks and clocks |
 | An unversioned change of an embedded state machine counted as a limit of any design | It is listed as an open bug again |
 | An empty directory on a new host needs `format --join` | Kept: it cannot be told from the mount point of a missing volume. The fault table now says so |
+
+## Verdict of an independent model
+
+It wrote none of these tests. It compared the changes by reading them, and repeated no mutation or starvation. The tests of overload control were not its subject.
+
+| Change | As strict as before? |
+|---|---|
+| 460a32bc: independent options | Yes. The lower seeds draw nothing new, so they keep their workloads |
+| 4f979726: cluster tests | Yes, with two exceptions that only drop a claim of speed: `get_node_status` waits for a running node, and the datagram test accepts another leader |
+| f6ee514f: restored tests | Yes. The check of removals is stricter, since `exceed_fault_bound` no longer disables it |
+| Kept: the wait for a renewed certificate | No. A reload that took up to 60 s would pass, and no test has the documented half second |
+| Kept: any of five failing seeds | Yes for its purpose: the lost commit must still appear. No further mutation has that option |
+| Kept: 32 times the ring; no rare reads | Yes. The named mutation and the replacing tests exist |
+| Not changed: the hot-path trace and the overload campaign | They were never in CI, which remains a gap |
+| Kept promises: 5 s, log time, `format --join` | They are narrower than before, and documented so |
+| fa6e92d7, and the forced posts in `id_applied_twice` | Stricter than the first exemption, and looser than 0.4.0 by what version 4 allows: one forced post after an unforced reversal, and then its forced reversal. The rule also exempts that under version 3, and after a reversal whose reply was lost; only the model rejects those |
+| e87a4d90, a6747ffa | Yes. They only add cases |
+| Both id-window models and both card models | Yes. They keep the rules of version 3 under that version, and still predict each result exactly |
+| test_card_command_line.py | Yes for a repeated name: each copy is still booked once, and more edits are refused. A shortened copy was refused without a name; with a new name it is booked, as the known issues say |
+| `BurstOfSlowQueriesCausesNoElection` | Yes for its subject. It accepts `busy` only where the limit of 5 s allows it |
+| `ClosesInitialHoldsWithoutADecline`, `GeneratorTest` | Yes for declines and takeovers. They no longer notice a needless refusal, and the first passes with 299 of 300 refused. Not restored: no setting turns refusals off, so that would assert the host's speed |
+
+One more scenario asserted a loss of commands and passed. It is now `KnownIssueOldDisksWithOldStateDirectoriesCommitConflictingEntries`.
+
+The tables above lacked these findings:
+
+| Finding | Now |
+|---|---|
+| A full table may refuse the close of an open hold | Still narrower than the first promise, and a known issue |
+| The reversal of a post checks funds, currency and status | Version 4 ignores the status, and the funds after most payouts. Two expected failures in `ReversalFundsTest` show the rest |
+| Nodes before 0.3.0 cannot join a rolling upgrade | Intended, and unchanged |
+| Two ported tests first wait until the client has read a notice | As strict: their assertions apply only from then on |
+| Random runs count removed replicas as absent | Unchanged. A replica may report only a committed removal, which is checked |
+| The expected failure of a member without a ring record was deleted | `MemberWithoutARingRecordStartsAfterFetchingABurst` passes |
+| Changed set-ups of an archiver, a deadline and an audit test | The last two keep their assertions. The first was not compared |
+| The ledger's memory test allows 470 instead of 400 MiB | Looser, and unchanged |
+| 792a8574, which sends a throttled session's packet at once, has no test | Not checked |
+
+These known issues of lost data, wrong answers and access have no expected failure: a group's first commit during a partition of the event servers (a proxy cannot cut them off, since their addresses must match);
+a killed event server without an archive; events of a diverged build; a consumer with the archiver's certificate; certificates of 0.3.0; and a learner's leaked key.

@@ -626,6 +626,15 @@ TEST_F(ArchiveTest, FullFileOfAnIdleArchiverHasASuccessor) {
   EXPECT_EQ(read_archive({directory}), kEntriesPerFile);
 }
 
+// Only a writer that opens a file warns of its damage.
+TEST_F(ArchiveTest, KnownIssueStartOpensEveryFile) {
+  write_archive(directory, 10 * kEntriesPerFile);
+  corrupt_two_header_bytes(get_file_path(kEntriesPerFile + 1));
+  testing::internal::CaptureStderr();
+  std::ignore = open_writer(directory).read_last_term_start();
+  check_known_issue(testing::internal::GetCapturedStderr().empty(), "the start takes longer with each file");
+}
+
 TEST_F(ArchiveTest, KilledBackupOfVersion02IsRecognizedByItsName) {
   const fs::path path = root / "backup.incomplete-12";
   write_archive(path, 5);
