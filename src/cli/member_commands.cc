@@ -29,7 +29,8 @@ void add_learner(AdminSession& session, ReplicaId id) {
 }
 
 void promote_learner(AdminSession& session, ReplicaId id) {
-  session.get_operator().probe_disks();
+  // The voters that commit the probe are, with the learner, a majority of the new membership.
+  session.get_operator().probe_disks(id);
   change_membership(session, RequestType::kPromoteLearner, {id}, "a voter");
 }
 

@@ -107,7 +107,7 @@ ClusterView ClusterOperator::poll_views(const WaitCondition& find_obstacle, Nano
   }
 }
 
-void ClusterOperator::probe_disks() {
+void ClusterOperator::probe_disks(ReplicaId id) {
   const Nanoseconds timeout_ns = std::min(kMaxRoundTimeoutNs, timeout_ns_ / 4);
   const NodeStatuses nodes = client_.wait_for_statuses(timeout_ns, kMinStragglerTimeoutNs, find_serving_leader);
   // The promotion of a voter is a no-op.
@@ -117,8 +117,9 @@ void ClusterOperator::probe_disks() {
   if (reply.status != Status::kOk) return;
   wait_for_view([&](const ClusterView& view) {
     const auto& peers = view.get_leader().peers;
-    const auto* const peer = std::ranges::find_if(
-        peers, [&](const PeerStatus& each) { return is_working_member(each) && each.match_index < reply.index; });
+    const auto* const peer = std::ranges::find_if(peers, [&](const PeerStatus& each) {
+      return (id == 0 || each.id == id) && is_working_member(each) && each.match_index < reply.index;
+    });
     return peer == peers.end() ? "" : fmt::format("replica {} has not stored index {}", peer->id, reply.index);
   });
 }

@@ -12,3 +12,6 @@ no-op does not commit, because `remove` must work on a cluster that refuses entr
 **Cost.** One entry and two rounds of statuses per command; beside a stalled disk, `disk_stall_timeout_ms`.
 
 **Test.** `OperationsScenario.GuardsDoNotCountAStalledDiskOfAnIdleCluster`.
+
+**Side effect.** `promote` no longer succeeds in the election timeout after a leader has lost its majority, where the
+learner could complete a new one. It waits only for the learner's disk, so that a slow bystander does not delay it.
