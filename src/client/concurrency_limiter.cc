@@ -16,7 +16,7 @@ constexpr double kMaxUnusedCount = 16;
 // A limit that stays at its minimum for this time does not shorten the delay: the path has become slower.
 constexpr Nanoseconds kMaxScarceDurationNs = 5 * kSecond;
 // The limit lasts this long after the last delay near the target.
-constexpr Nanoseconds kLimitDurationNs = kSecond;
+constexpr Nanoseconds kLimitDurationNs = 3 * kSecond;
 constexpr Nanoseconds kIdleTimeoutNs = 200 * kMillisecond;
 constexpr Nanoseconds kMaxStallNs = kSecond;
 constexpr Nanoseconds kMaxTimerLagNs = 200 * kMillisecond;
@@ -84,9 +84,12 @@ void ConcurrencyLimiter::update_limit(std::size_t unfinished_count, Nanoseconds 
   const Nanoseconds target_ns = get_target_delay_ns() + delay_ns_ - path_delay_ns_;
   const double ratio = static_cast<double>(target_ns) / static_cast<double>(delay_ns_ + 1);
   limit_ += kGain * (std::min(ratio, 2.0) - 1 + kAdditiveCount / limit_);
-  limit_ = std::clamp(limit_, kMinLimit, 2 * static_cast<double>(unfinished_count) + kMaxUnusedCount);
+  // The rate shows a fall of the capacity sooner than the delay does.
+  const double max_count =
+      std::min(2 * static_cast<double>(unfinished_count), usual_rate_ * static_cast<double>(target_ns));
+  limit_ = std::clamp(limit_, kMinLimit, max_count + kMaxUnusedCount);
   if (limit_ > kMinLimit + 1) ample_limit_time_ns_ = now_ns;
-  if (now_ns - ample_limit_time_ns_ > kMaxScarceDurationNs) min_delay_ns_ = standing_delay_ns_ / 2;
+  if (now_ns - ample_limit_time_ns_ > kMaxScarceDurationNs) min_delay_ns_ = standing_delay_ns_;
 }
 
 Nanoseconds ConcurrencyLimiter::check_progress(Nanoseconds submit_time_ns, Nanoseconds now_ns) {

@@ -15,7 +15,7 @@ class ConcurrencyLimiter {
  public:
   // A session cannot tell a shared queue from a path that has become slower, and a target below the path's delay would
   // stop it. So the target exceeds the delay of the unloaded path by more than any ordinary round trip.
-  static constexpr Nanoseconds kMaxQueueNs = 300 * kMillisecond;
+  static constexpr Nanoseconds kMaxQueueNs = 250 * kMillisecond;
 
   // Returns whether the session may add a request to its `unfinished_count`. Commands have priority over queries.
   bool try_admit_request(std::size_t unfinished_count, bool is_query, Nanoseconds now_ns) {
@@ -59,7 +59,7 @@ class ConcurrencyLimiter {
   bool try_admit_within_limit(std::size_t unfinished_count, bool is_query, Nanoseconds now_ns);
   void update_period(Nanoseconds now_ns);
   void update_limit(std::size_t unfinished_count, Nanoseconds now_ns);
-  [[nodiscard]] Nanoseconds get_target_delay_ns() const { return 2 * min_delay_ns_ + kMaxQueueNs; }
+  [[nodiscard]] Nanoseconds get_target_delay_ns() const { return min_delay_ns_ + kMaxQueueNs; }
 
   BacklogGrowth growth_;                       // Since the last completion without a queue.
   Nanoseconds delay_ns_ = 0;                   // Of the latest completion.

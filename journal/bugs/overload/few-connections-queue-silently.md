@@ -12,3 +12,5 @@ tell them from bulk loads.
 **Cost.** A program that submits faster than the cluster commits now gets `queue_full` before its window is full, unless it sets `waits_in_overload`.
 
 **Tests.** `OverloadScenario.WaitOfOneGatewayIsBounded`, `ConcurrencyLimitTest`, `OverloadControllerFewGatewaysTest`.
+
+**Later.** With [a target of 300 ms](slower-path-stops-a-session.md), up to 10% took over 1 s, because the rate of a paused connection can halve at once. The target is 250 ms, and the limit also follows the rate: 0 to 3.7% on a busy host. The limit therefore also lasts 3 s instead of 1.

@@ -18,7 +18,17 @@ request interval, which is all that an older library obeys. The location of the 
 | The backlog of a stall of up to 40 ms is no overload while it drains | 0.4.0 refused from 90% of the capacity on. The model now passes 1,080 stalls at up to 97% |
 | `QueryLimiter`, and a rule for late datagrams | The log's delays show neither slow queries, nor the socket backlog of few connections. The former refuses only while queries wait for the CPU, so it cannot lower their rate |
 
-**Cost.** There are two controls. Commits that stop for 200 ms cause refusals among 12 or more connections again, and so does a path that becomes that much longer, for some seconds.
+Three alternating runs on an idle machine, at 3,000,000/s:
+
+| Each run | Now | 0.4.0 |
+|---|---|---|
+| p99 of `ok`, in ms | 22.4, 22.8, 22.0 | 30.1, 16.1, 15.8 |
+| The slowest request, in ms | 86, 61, 40 | 66, 50, 63 |
+| Millions committed per second | 1.51, 1.68, 1.63 | 2.06, 1.49, 1.57 |
+
+In single runs on a busy host, the old library had a p99 of 39 to 44 ms (30 to 45 with a leader of 0.4.0), and 1,000 light sessions 0.34 to 0.38 s (0.45 to 0.47).
+
+**Cost.** The leader sends the refusals of sessions' only requests, which takes a part of a saturated link; that was not measured. There are two controls. Commits that stop for 200 ms cause refusals among 12 or more connections again, and so does a path that becomes that much longer, for some seconds.
 
 **Still open.** If saturated workers leave each session one request, its queries get as much as its commands: `QueryPriorityTest.KnownIssueQueriesOfSessionsWithOneRequestDoNotGiveWay`. The library may not refuse
 that request, and a refusal by the leader costs as much as the answer. Holding the query in the library would only move its wait. And behind a saturated client agent, the leader states the interval within 120 ms, but refuses

@@ -6,15 +6,18 @@
 
 **Cause.** The library refused only at a rate that the leader stated, and the leader was idle.
 
-**Fix.** Each session [limits its unfinished requests by their delay](../../standing-queues.md). From 1 to 3.5% now take over 1 s, where the case allows 2%, and the median `ok` 0.1 to 0.3 s.
+**Fix.** Each session [limits its unfinished requests by their delay](../../standing-queues.md). 3 to 5% now take over 1 s, where the case allows 2%, so **it is still open.**
 
-**Failed attempts.** With the delay alone, 2 to 3% stayed late. The link's buffer capped the delay at 60 ms, so sessions without a loss saw no growth and kept it
-full, while others waited in TCP's backoff. A lost request now counts as an overflow. Sessions that start in an overload also took it for the path, until
-the registration gave the first sample.
+The link's buffer caps the delay at 60 ms. Sessions that have moved to TCP see no loss, so some keep the buffer full, while the others wait in TCP's backoff.
 
-**Still open.** The case failed in one of three runs of the final version. Sessions that have moved to TCP see no loss, so those at a steady 60 ms keep the buffer full, and the
-others stay in TCP's backoff. Holding 10 ms instead of 50 failed in one of four runs, and lowered a saturated thread's goodput. Counting every repeated request as a loss left under 1% in most runs,
-but refused requests on a slow disk. Next, keep a session on datagrams while its path has a queue.
+| Failed attempt | Late | Why it is not kept |
+|---|---|---|
+| Each session counts its own losses, and has a target of 50 ms | 1 to 3.5% | It [stopped sessions on slower or faulty links](slower-path-stops-a-session.md) |
+| Sessions stay on datagrams during heavy loss | 10 to 12%, on a busy host | A silence of 1 s still moves them |
+| When a loop keeps losing a quarter of its datagrams, all its sessions hold a queue of 10 ms for 10 s | 0 to 0.6% in over 15 runs | An independent model tester found 36 to 56% refusals on an idle cluster, after 1 s of loss on a path that had become 30 ms long, and on one of 400 ms |
+| The same, only behind a queue of 25 ms | 0 to 0.2% | It measures that queue from the same outdated shortest delay |
+
+Next, let the loop's sessions drain together, and keep the short target only if the round trip then falls.
 
 **Cost.** What was accepted before the detection still has to cross the link, which took 5 s in this case.
 

@@ -25,7 +25,7 @@ constexpr Nanoseconds kMaxNetworkP99Ns = ConcurrencyLimiter::kMaxQueueNs + 50 * 
 
 void check_short_network_queue(Nanoseconds p99_ns, Nanoseconds goal_ns) {
   EXPECT_LE(p99_ns, kMaxNetworkP99Ns);
-  check_known_issue(p99_ns <= goal_ns, "a queue in the network stays at 300 ms");
+  check_known_issue(p99_ns <= goal_ns, "a queue in the network stays at 250 ms");
 }
 
 double get_capacity(const Conditions& conditions) {
@@ -594,7 +594,7 @@ TEST(OverloadControllerFewGatewaysTest, PathThatIsSlowerAfterAnOutageCarriesTheW
     model.conditions = {.offered_rate = 3'000, .network_capacity = 1'000, .reply_delay_ns = delay_ms * kMillisecond};
     model.run_for(kSecond);
     model.conditions.network_capacity = 1e6;
-    model.run_for((delay_ms < 300 ? 5 : 40) * kSecond);
+    model.run_for((delay_ms < 250 ? 5 : 40) * kSecond);
     EXPECT_EQ(model.run_for(5 * kSecond).count_refusals(), 0) << "delay_ms=" << delay_ms;
   }
 }

@@ -122,7 +122,7 @@ TEST_F(OverloadScenario, KnownIssueWaitOfOneGatewayIsLong) {
   EXPECT_LE(result.p99_ns, 400 * kMillisecond);
   EXPECT_GE(result.ok_count, 400);
   EXPECT_GT(result.busy_count, 0);
-  check_known_issue(result.p99_ns <= 150 * kMillisecond, "a queue in a paused connection stays at 300 ms");
+  check_known_issue(result.p99_ns <= 150 * kMillisecond, "a queue in a paused connection stays at 250 ms");
 }
 
 // The leader is idle, so only the gateway can see the queue.
