@@ -13,8 +13,9 @@ constexpr double kAdditiveCount = 0.5;
 constexpr double kMinLimit = 4;
 // The limit of a session that does not use it stays within this much of twice its unfinished requests.
 constexpr double kMaxUnusedCount = 16;
-// A limit that stays at its minimum for this time does not shorten the delay: the path has become slower.
-constexpr Nanoseconds kMaxScarceDurationNs = 5 * kSecond;
+// A limit holds a queue near the target. So a delay that stays an eighth above it for this time is that of a slower
+// path.
+constexpr Nanoseconds kMaxExcessDurationNs = 5 * kSecond;
 // The limit lasts this long after the last delay near the target.
 constexpr Nanoseconds kLimitDurationNs = 3 * kSecond;
 constexpr Nanoseconds kIdleTimeoutNs = 200 * kMillisecond;
@@ -31,7 +32,6 @@ void ConcurrencyLimiter::try_start_limiting(std::size_t unfinished_count, Nanose
   const double max_count = kMaxUnusedCount + usual_rate_ * static_cast<double>(delay_ns_ + get_target_delay_ns());
   if (!is_standing && !(is_rising && usual_rate_ > 0 && count > max_count)) return;
   limit_ = std::max(count, kMinLimit);
-  ample_limit_time_ns_ = now_ns;
   end_time_ns_ = now_ns + kLimitDurationNs;
 }
 
@@ -65,7 +65,7 @@ void ConcurrencyLimiter::record_completion(Nanoseconds delay_ns, Nanoseconds com
   if (is_after_stall) growth_.clear_rises();
   if (path_delay_ns_ <= standing_delay_ns_ && 2 * path_delay_ns_ < get_target_delay_ns()) growth_ = {};
   if (now_ns > end_time_ns_ && path_delay_ns_ < get_target_delay_ns()) limit_ = 0;
-  if (is_limiting()) update_limit(unfinished_count, now_ns);
+  if (is_limiting()) update_limit(unfinished_count);
 }
 
 void ConcurrencyLimiter::update_period(Nanoseconds now_ns) {
@@ -75,12 +75,15 @@ void ConcurrencyLimiter::update_period(Nanoseconds now_ns) {
   const double rate = static_cast<double>(period_.completion_count) / static_cast<double>(now_ns - period_.start_ns);
   usual_rate_ = std::max(rate, usual_rate_ + (rate - usual_rate_) * kRateDecayWeight);
   standing_delay_ns_ = period_.min_delay_ns;
+  const bool is_after_gap = now_ns - period_.start_ns > kMaxStallNs + get_target_delay_ns();
+  if (is_after_gap || 8 * standing_delay_ns_ <= 9 * get_target_delay_ns()) excess_start_ns_ = now_ns;
+  if (now_ns - excess_start_ns_ > kMaxExcessDurationNs) min_delay_ns_ = standing_delay_ns_;
   period_ = {.start_ns = now_ns};
 }
 
 // The update is that of FAST TCP. By Little's law, the first term keeps what completes within the target. The second
 // adds kAdditiveCount requests per delay, which equalizes the sessions, and lengthens the queue by as much for each.
-void ConcurrencyLimiter::update_limit(std::size_t unfinished_count, Nanoseconds now_ns) {
+void ConcurrencyLimiter::update_limit(std::size_t unfinished_count) {
   const Nanoseconds target_ns = get_target_delay_ns() + delay_ns_ - path_delay_ns_;
   const double ratio = static_cast<double>(target_ns) / static_cast<double>(delay_ns_ + 1);
   limit_ += kGain * (std::min(ratio, 2.0) - 1 + kAdditiveCount / limit_);
@@ -88,8 +91,6 @@ void ConcurrencyLimiter::update_limit(std::size_t unfinished_count, Nanoseconds 
   const double max_count =
       std::min(2 * static_cast<double>(unfinished_count), usual_rate_ * static_cast<double>(target_ns));
   limit_ = std::clamp(limit_, kMinLimit, max_count + kMaxUnusedCount);
-  if (limit_ > kMinLimit + 1) ample_limit_time_ns_ = now_ns;
-  if (now_ns - ample_limit_time_ns_ > kMaxScarceDurationNs) min_delay_ns_ = standing_delay_ns_;
 }
 
 Nanoseconds ConcurrencyLimiter::check_progress(Nanoseconds submit_time_ns, Nanoseconds now_ns) {

@@ -58,7 +58,7 @@ class ConcurrencyLimiter {
   void try_start_limiting(std::size_t unfinished_count, Nanoseconds now_ns);
   bool try_admit_within_limit(std::size_t unfinished_count, bool is_query, Nanoseconds now_ns);
   void update_period(Nanoseconds now_ns);
-  void update_limit(std::size_t unfinished_count, Nanoseconds now_ns);
+  void update_limit(std::size_t unfinished_count);
   [[nodiscard]] Nanoseconds get_target_delay_ns() const { return min_delay_ns_ + kMaxQueueNs; }
 
   BacklogGrowth growth_;                       // Since the last completion without a queue.
@@ -71,9 +71,9 @@ class ConcurrencyLimiter {
   double usual_rate_ = 0;  // Completions per nanosecond. It rises within one period, and falls within several.
   Nanoseconds progress_time_ns_ = 0;  // Of the last reply, or check_progress that came late.
   bool is_stalled_ = false;
-  double limit_ = 0;                     // 0 is none.
-  Nanoseconds end_time_ns_ = 0;          // Of the limit.
-  Nanoseconds ample_limit_time_ns_ = 0;  // When the limit was last above its minimum.
+  double limit_ = 0;                 // 0 is none.
+  Nanoseconds end_time_ns_ = 0;      // Of the limit.
+  Nanoseconds excess_start_ns_ = 0;  // Since when the standing delay has been well above the target.
 };
 
 }  // namespace flatlog

@@ -13,7 +13,8 @@
 **Cause.** The session's target was 50 ms above the shortest delay that it had ever seen, and so below the new path's delay. Its limit fell to 1. Trials with a longer target failed on their own bursts, and every loss
 restarted their timer, lowered the limit and counted as a rise of the backlog.
 
-**Fix.** The target is 250 ms above the shortest delay, so an ordinary path never reaches it. The trials and the rules for losses and refusals are deleted. A limit that stays at its minimum for 5 s takes the delay for the path's.
+**Fix.** The target is 250 ms above the shortest delay, so an ordinary path never reaches it. The trials and the rules for losses and refusals are deleted. A delay that stays an eighth above the target for 5 s counts as the path's.
+Waiting for the limit to reach its minimum instead left 38% refused on a path of 400 ms, because light sessions fell idle first, and forgot their limit.
 
 | Rejected unbuilt | Why |
 |---|---|
@@ -21,7 +22,7 @@ restarted their timer, lowered the limit and counted as a rise of the backlog.
 | Keep the short target while the session's rate holds | A heavy session loses rate to the others in any overload, and would lengthen the queue for all |
 | Drain the queue to measure the path, as BBR does | Separate gateways do not drain at the same time |
 
-**Cost.** A queue that the leader cannot see stays at about 250 ms instead of 60 to 150. Four `KnownIssue` tests of `overload_model_test.cc` and `overload_test.cc` keep the shorter limits. If a path becomes 250 to 275 ms long while a
+**Cost.** A queue that the leader cannot see stays at about 250 ms instead of 60 to 150. Four `KnownIssue` tests of `overload_model_test.cc` and `overload_test.cc` keep the shorter limits. If a path becomes 250 to 280 ms long while a
 queue stands, a session can still be limited for as long as its load lasts.
 
 **Test.** `OverloadControllerFewGatewaysTest.PathThatIsSlowerAfterAnOutageCarriesTheWholeLoad`.
