@@ -44,6 +44,7 @@ struct ConsumerCursor {
   Nanoseconds slot_check_time_ns = 0;  // Of the last search for an idle cache slot.
   std::unique_ptr<SnapshotReader> snapshot_reader;
   std::uint64_t remaining_snapshot_bytes = 0;
+  bool has_awaited_check = false;    // The snapshot's last frame has waited for the StateAuditor.
   Index last_uncommitted_index = 0;  // 0 until kLogEnd is sent.
   std::uint64_t probe_number = 0;    // Of the NodeProber's probe that answers the request; 0 before it is handled.
 };

@@ -7,6 +7,9 @@
 namespace flatlog {
 namespace {
 
+// The shortest interval of periodic state checks.
+constexpr Nanoseconds kExemptionDurationNs = 60 * kSecond;
+
 LogEndState sample_log_end_state(const ReplicaView& replica) {
   RecoveryState recovery_state = replica.published.recovery_state.load(std::memory_order_acquire);
   // For consensus, an observer is damaged even if its directory is intact.
@@ -225,9 +228,16 @@ bool FrameSender::send_snapshot_data(const StreamRound& round, Consumer& consume
       consumer.finish_with_error(round, DisconnectReason::kUnreadable);
       return true;
     }
-    if (index > check.servable_index && is_last_frame) {
+    const bool is_exempt = consumer.is_node() && round.now_ns < exemption_end_ns_;
+    if (index > check.servable_index && is_last_frame && !is_exempt) {
+      cursor.has_awaited_check = true;
       consumer.send_heartbeat_if_due(round);
       return false;
+    }
+    // The log may no longer continue this snapshot, and the same wait would outdate each further one.
+    if (consumer.is_node() && cursor.has_awaited_check && !is_exempt &&
+        replica_.storage.get_snapshot_store().get_newest_info().last_id.index > index) {
+      exemption_end_ns_ = round.now_ns + kExemptionDurationNs;
     }
   }
   cursor.snapshot_reader->read_bytes(payload);

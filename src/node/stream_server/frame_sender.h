@@ -64,6 +64,7 @@ class FrameSender {
   RingCopy ring_copy_;
   CacheSlots node_slots_;
   CacheSlots subscriber_slots_;
+  Nanoseconds exemption_end_ns_ = 0;  // Until then, the downloads of nodes do not wait for the StateAuditor.
 };
 
 }  // namespace flatlog

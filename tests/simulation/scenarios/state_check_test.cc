@@ -92,6 +92,22 @@ class StateCheckScenario : public Scenario {
     return get_now_ns() - start_ns;
   }
 
+  // Rebuilds replica 3 while no comparison ends, and the logs wrap within a download's timeout.
+  void rebuild_under_load_without_checksums() {
+    const auto commit_next_command = [&] {
+      wait_for_outcome(get_client().submit_command(1000));
+      advance_time(2 * kMillisecond);
+    };
+    crash_nodes({3});
+    while (get_status(1).first_retained_index <= 50 || get_status(2).first_retained_index <= 50) commit_next_command();
+    for (const ReplicaId id : {1, 2}) get_node(id).pause_task("image-collector", 1000 * kSecond);
+    get_node(3).replace_disk({});
+    start_nodes({3});
+    const Nanoseconds end_ns = get_now_ns() + (15 * kSecond);
+    while (get_status(3).recovery_state != RecoveryState::kVerified && get_now_ns() < end_ns) commit_next_command();
+    EXPECT_EQ(get_status(3).recovery_state, RecoveryState::kVerified);
+  }
+
   ReplicaIds list_diverged_nodes() {
     ReplicaIds ids;
     for (const SimulatedNode& node : get_cluster().get_nodes()) {
@@ -189,6 +205,23 @@ TEST_F(StateCheckScenario, FurtherCheckpointsDoNotDelayADownload) {
   });
   EXPECT_TRUE(try_download_snapshot(2));
   EXPECT_LT(get_now_ns(), end_ns);
+}
+
+TEST_F(StateCheckScenario, ComparisonsThatTimeOutDoNotStarveARebuild) {
+  start_cluster({.replica_count = 3});
+  rebuild_under_load_without_checksums();
+}
+
+TEST_F(StateCheckScenario, SubscriberStillWaitsAfterAnOutdatedDownload) {
+  start_cluster({.replica_count = 3});
+  rebuild_under_load_without_checksums();
+  advance_time(5 * kSecond);
+  for (const ReplicaId id : {1, 2}) {
+    save_snapshots();
+    const Nanoseconds start_ns = get_now_ns();
+    EXPECT_TRUE(try_download_snapshot(id));
+    EXPECT_GT(get_now_ns() - start_ns, 10 * get_cluster().get_config().election_timeout_ns);
+  }
 }
 
 // The History fails if a node loads the snapshot with the flipped bit.
