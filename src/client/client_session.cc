@@ -61,6 +61,7 @@ SubmitResult ClientSession::queue_request(RequestType type, Bytes payload, const
   const Sequence sequence = window.insert_request(*request);
   request->session = this;
   request->submit_number = ++submit_count_;
+  if (!is_query) last_command_number_ = submit_count_;
   request->submit_time_ns = context_.now_ns;
   ++unfinished_count_;
   request->completion = {
@@ -90,8 +91,10 @@ void ClientSession::record_load(const Request& request, const ReplyHeader& heade
   // The reply to a repeated command does not tell how long the first attempt was in the log.
   if (header.status != Status::kOk || (!is_query && header.commit_delay_ns == 0)) return;
   const Nanoseconds end_ns = arrival_time_ns > request.submit_time_ns ? arrival_time_ns : context_.now_ns;
-  const Nanoseconds commit_ns = is_query ? 0 : header.commit_delay_ns - header.append_delay_ns;
-  limiter_.record_completion(end_ns - request.submit_time_ns, commit_ns, unfinished_count_ - 1, context_.now_ns);
+  const Nanoseconds delay_ns = end_ns - request.submit_time_ns;
+  const std::size_t other_count = unfinished_count_ - 1;
+  if (is_query) return limiter_.record_query_completion(delay_ns, header.send_delay_ns, other_count, context_.now_ns);
+  limiter_.record_completion(delay_ns, header.commit_delay_ns - header.append_delay_ns, other_count, context_.now_ns);
 }
 
 // Without a leader, the window holds the requests of a failover. Only a timer may check, because a poll reads the
@@ -272,7 +275,9 @@ ClientSession::TransportKind ClientSession::select_transport(const Request& requ
   const std::uint64_t later_count = submit_count_ - request.submit_number;
   const bool is_slow = context_.throttle.get_interval_ns(context_.now_ns) > kMaxBulkIntervalNs ||
                        (limiter_.is_limiting() && unfinished_count_ <= kMaxLimitedRequestCount);
-  const bool may_wait = mode == SendMode::kPaced || is_slow;
+  // Slow queries on both transports would leave one of them silent, as if it had failed. Their results need a poll.
+  const bool has_only_queries = last_command_number_ < request.submit_number;
+  const bool may_wait = mode == SendMode::kPaced || is_slow || has_only_queries;
   if (uses_connection && connection_attempt_count_ > 0) {
     if (needs_connection_ || (!is_slow && connection_attempt_count_ + later_count >= kMinConnectionRequestCount)) {
       return TransportKind::kConnection;
@@ -300,13 +305,13 @@ bool ClientSession::can_repeat_in_datagrams() const {
   return datagrams_.has_room_for(count, total_bytes);
 }
 
-// The two transports have no common order. So the new one first repeats the requests that the old one has not answered,
-// and no later request can overtake them.
+// The two transports have no common order. So the new one first repeats the commands that the old one has not answered,
+// and no later request can overtake them. A query may be overtaken, and a copy of it would be executed too.
 void ClientSession::change_transport(TransportKind kind) {
   transport_kind_ = kind;
   if (kind == TransportKind::kConnection ? !datagrams_.is_awaiting_replies() : connection_attempt_count_ == 0) return;
   requests_.visit_elements([this](Request& request) {
-    if (request.attempts.unanswered_count > 0 && request.attempts.unsent_count == 0 &&
+    if (!request.completion.is_query && request.attempts.unanswered_count > 0 && request.attempts.unsent_count == 0 &&
         request.completion.status != Status::kOk && !has_expired_session(request)) {
       queue_attempt(request);
     }
@@ -398,6 +403,8 @@ void ClientSession::handle_datagram(const Datagram& datagram, DatagramEndpoint::
        !(frame = take_packet_frame(body, sizeof(ReplyHeader), sizeof(ReplyHeader) + kMaxResultBytes)).empty();) {
     const auto header = load_struct<ReplyHeader>(frame);
     if (header.status <= Status::kInvalidRequest && datagrams_.accept_reply(header, socket, arrival_time_ns)) {
+      // The connection's requests wait behind these in the leader, so its silence is no failure.
+      if (transport_kind_ == TransportKind::kConnection) transport_.record_input();
       handle_reply(header, frame.subspan(sizeof(header)), datagram.arrival_time_ns);
     }
   }

@@ -139,6 +139,7 @@ class ClientSession : public ListNode, public TimerNode {
   std::size_t long_query_credit_ = 0;
   std::size_t max_reply_bytes_ = sizeof(ReplyHeader) + kMaxResultBytes;  // Raised by the first such query.
   std::uint64_t submit_count_ = 0;
+  std::uint64_t last_command_number_ = 0;  // The submit_number of the latest command.
   std::size_t unfinished_count_ = 0;
   ConcurrencyLimiter limiter_;
   RequestThrottle::SessionState throttle_state_;

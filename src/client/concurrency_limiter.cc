@@ -68,6 +68,13 @@ void ConcurrencyLimiter::record_completion(Nanoseconds delay_ns, Nanoseconds com
   if (is_limiting()) update_limit(unfinished_count);
 }
 
+void ConcurrencyLimiter::record_query_completion(Nanoseconds delay_ns, Nanoseconds leader_ns,
+                                                 std::size_t unfinished_count, Nanoseconds now_ns) {
+  min_query_ns_ = std::min(min_query_ns_, leader_ns);
+  const Nanoseconds own_ns = min_query_ns_ * static_cast<Nanoseconds>(unfinished_count + 1);
+  record_completion(delay_ns, std::max<Nanoseconds>(leader_ns - own_ns, 0), unfinished_count, now_ns);
+}
+
 void ConcurrencyLimiter::update_period(Nanoseconds now_ns) {
   ++period_.completion_count;
   period_.min_delay_ns = std::min(period_.min_delay_ns, path_delay_ns_);

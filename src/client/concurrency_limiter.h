@@ -37,6 +37,10 @@ class ConcurrencyLimiter {
   // Then call this if the request was served, with the count of the others. `commit_ns` is the part of `delay_ns` that
   // a command spent in the log. Only the leader can tell whether that is an overload, or another caller's full window.
   void record_completion(Nanoseconds delay_ns, Nanoseconds commit_ns, std::size_t unfinished_count, Nanoseconds now_ns);
+  // Call instead for a query, which has spent `leader_ns` in the leader. That counts only as far as the session's own
+  // queries explain it, since a limit cannot shorten the queue of another caller.
+  void record_query_completion(Nanoseconds delay_ns, Nanoseconds leader_ns, std::size_t unfinished_count,
+                               Nanoseconds now_ns);
   // A registration shows the delay of the path before the session's own load does.
   void record_registration(Nanoseconds delay_ns) { min_delay_ns_ = std::min(min_delay_ns_, delay_ns); }
   // `submit_time_ns` is that of the oldest unfinished request. Returns when to call again.
@@ -66,6 +70,7 @@ class ConcurrencyLimiter {
   Nanoseconds path_delay_ns_ = 0;              // The same without the commit.
   Nanoseconds min_delay_ns_ = 3600 * kSecond;  // The shortest whole delay.
   Nanoseconds standing_delay_ns_ = 0;          // The shortest path delay of the last period.
+  Nanoseconds min_query_ns_ = kNoDeadline;     // The shortest time in the leader, which includes one execution.
   Nanoseconds completion_time_ns_ = 0;
   Period period_;
   double usual_rate_ = 0;  // Completions per nanosecond. It rises within one period, and falls within several.

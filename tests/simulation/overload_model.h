@@ -138,7 +138,7 @@ class OverloadModel {
   // The gateways' rates follow Zipf's law with an exponent of 0.5.
   void submit_requests() {
     for (std::size_t& count = gateways_[0].unfinished_count; count < conditions.bulk_window_size; ++count) {
-      network_.requests.push_back({0, &result_.bulk, now_ns_});
+      network_.requests.push_back({0, conditions.query_fraction == 1 ? &result_.queries : &result_.bulk, now_ns_});
     }
     for (std::size_t index = 0; conditions.fills_windows && index < gateways_.size(); ++index) {
       while (gateways_[index].unfinished_count < conditions.window_size && submit_request(index, result_.bulk)) {
@@ -242,8 +242,12 @@ class OverloadModel {
     }
     latencies_ns_.push_back(now_ns_ - request.submit_time_ns);
     const Nanoseconds end_ns = request.time_ns - conditions.reply_delay_ns;
-    const Nanoseconds commit_ns = request.counts == &result_.queries ? 0 : end_ns - request.admission_time_ns;
-    limiter.record_completion(latencies_ns_.back(), commit_ns, unfinished_count, now_ns_);
+    if (request.counts == &result_.queries) {
+      limiter.record_query_completion(latencies_ns_.back(), end_ns - request.arrival_time_ns, unfinished_count,
+                                      now_ns_);
+    } else {
+      limiter.record_completion(latencies_ns_.back(), end_ns - request.admission_time_ns, unfinished_count, now_ns_);
+    }
   }
 
   Arena arena_{kGibibyte};

@@ -120,6 +120,7 @@ void SimulatedClient::record_completion(const Completion& completion) {
     history_.check_send_order(completion.token, completion.attempt_count);
     return;
   }
+  query_attempt_count_ += completion.attempt_count;
   const Query& query = queries_.at(completion.token);
   if (completion.status == Status::kOk) history_.record_read(query.observed_count_at_start, completion.get_result());
 }

@@ -45,6 +45,8 @@ class SimulatedClient {
 
   [[nodiscard]] HostId get_host_id() const { return host_id_; }
   [[nodiscard]] std::size_t get_unfinished_count() const { return unfinished_count_; }
+  // Of the finished queries.
+  [[nodiscard]] std::size_t get_query_attempt_count() const { return query_attempt_count_; }
 
  private:
   struct Session {
@@ -75,6 +77,7 @@ class SimulatedClient {
   std::vector<Session> sessions_;
   std::vector<Query> queries_;
   std::size_t unfinished_count_ = 0;
+  std::size_t query_attempt_count_ = 0;
   Nanoseconds pause_end_ns_ = 0;
 };
 

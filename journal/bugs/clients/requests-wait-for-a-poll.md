@@ -25,7 +25,7 @@ the return from the connection to datagrams. C and Python had all but the first 
 benchmark sets it, as do Go and Java, whose clients always have a polling thread. A request that needs the connection
 takes it at once also in a paced loop. An idle channel forgets its queue delay after one batch interval.
 
-**Cost.** A change of the transport sends up to one congestion window twice, and a repeated query runs twice. A C++, C or Python
+**Cost.** A change of the transport sends up to one congestion window twice. Repeated queries [caused a collapse](../overload/repeated-queries-stop-a-session.md), so only commands are repeated. A C++, C or Python
 program on a network that limits packets loses the packing, until it sets `paces_requests` or `FLATLOG_SUBMIT_COALESCED`. Python has no such switch, and packs each batch.
 
 Three alternating runs each, on one host with volatile storage:

@@ -52,6 +52,15 @@ class ClientFlushScenario : public Scenario, public testing::WithParamInterface<
     ASSERT_EQ(wait_for_outcome(client_->submit_command()), Status::kOk);
   }
 
+  void submit_queries(std::size_t count) {
+    while (count-- > 0) client_->submit_query();
+    client_->flush_requests();
+  }
+
+  void wait_for_completions() {
+    wait_until("all requests are finished", [this] { return client_->get_unfinished_count() == 0; });
+  }
+
   SimulatedClient* client_ = nullptr;
   std::vector<CommandId> ids_;
   std::size_t packet_count_ = 0;
@@ -137,6 +146,23 @@ TEST_P(ClientFlushScenario, BlockedDatagramsDoNotKeepARepeatedCommandUnfinished)
   submit_commands(1, 64);
   submit_commands(1, 2000);
   for (const CommandId id : ids_) EXPECT_EQ(wait_for_outcome(id), Status::kOk);
+}
+
+TEST_P(ClientFlushScenario, ChangeOfTheTransportRepeatsNoQuery) {
+  submit_queries(10);
+  submit_commands(1, 2000);
+  wait_for_completions();
+  EXPECT_EQ(client_->get_query_attempt_count(), 10);
+}
+
+TEST_P(ClientFlushScenario, BacklogOfQueriesIsNotSplitBetweenTheTransports) {
+  drops_packets_ = true;
+  submit_commands(9, 1300);  // These nearly fill the congestion window.
+  submit_queries(111);
+  advance_time(40 * kMillisecond);
+  EXPECT_EQ(client_->get_unfinished_count(), 120);
+  drops_packets_ = false;
+  wait_for_completions();
 }
 
 INSTANTIATE_TEST_SUITE_P(Pacing, ClientFlushScenario, testing::Bool(), testing::PrintToStringParamName());

@@ -577,6 +577,17 @@ TEST(OverloadControllerFewGatewaysTest, GatewayIsNotStarvedByACallerWithAFullWin
   EXPECT_EQ(model.run_for(5 * kSecond).count_refusals(), 0);
 }
 
+TEST(OverloadControllerFewGatewaysTest, QueriesAreNotStarvedByACallerWithAFullWindowOfQueries) {
+  OverloadModel model(2);
+  model.conditions = {.offered_rate = 200, .query_fraction = 1, .query_capacity = 2'000};
+  model.run_for(kSecond);
+  model.conditions.offered_rate = 0;
+  model.run_for(kSecond);
+  model.conditions.offered_rate = 200;
+  model.conditions.bulk_window_size = 1'600;
+  EXPECT_EQ(model.run_for(10 * kSecond).count_refusals(), 0);
+}
+
 TEST(OverloadControllerFewGatewaysTest, QueueThatGrowsSlowlyIsBounded) {
   OverloadModel model(4);
   model.conditions = {.offered_rate = 10'300, .network_capacity = 10'000};
