@@ -28,6 +28,7 @@ struct ClientState {
   std::map<std::int32_t, std::pair<events::Offset, Nanoseconds>> future_offsets;
   MemberName last_member;  // Of the last join.
   FetchErrorGate error_gate;
+  std::int32_t skipped_partition = -1;  // The first whose events did not fit into the previous fetch.
   bool closes_after_response = false;
   std::uint64_t certificate_name_hash = 0;  // 0 without TLS.
   std::function<bool(std::string_view)> may_serve_host = [](std::string_view /*host*/) { return true; };

@@ -204,6 +204,10 @@ void TopicApi::answer_fetch(Exchange& exchange) {
   });
   auto fetches = topics | std::views::values | std::views::join;
   const auto fetch_count = static_cast<std::size_t>(std::ranges::distance(fetches));
+  // Clients need not rotate the order of the partitions, and a response may lack the space for one event of each.
+  std::vector<std::reference_wrapper<PartitionFetch>> read_order(fetches.begin(), fetches.end());
+  std::ranges::rotate(read_order, std::ranges::find(read_order, exchange.client.skipped_partition,
+                                                    [](const PartitionFetch& fetch) { return fetch.index; }));
 
   std::size_t response_bytes = 0;
   for (;;) {
@@ -211,8 +215,7 @@ void TopicApi::answer_fetch(Exchange& exchange) {
     const ErrorCode role_error = check_leadership();
     const std::size_t reserved_bytes = exchange.client.reserve_records(max_bytes);
     bool is_final = false;
-    for (PartitionFetch& fetch : fetches) {
-      // Equal shares, since clients need not rotate the order of the partitions.
+    for (PartitionFetch& fetch : read_order) {
       fetch.max_bytes = std::min(fetch.max_bytes, reserved_bytes / fetch_count);
       if (fetch.error == kNone) fetch.error = role_error;
       if (fetch.error == kNone) read_partition(fetch, reserved_bytes, response_bytes);
@@ -228,6 +231,9 @@ void TopicApi::answer_fetch(Exchange& exchange) {
     store_.wait_for_entry_after(last_index, std::min(remaining_ns, kWaitSliceNs));
   }
 
+  const auto skipped = std::ranges::find_if(
+      read_order, [](const PartitionFetch& fetch) { return fetch.is_full && fetch.event_count == 0; });
+  exchange.client.skipped_partition = skipped == read_order.end() ? -1 : skipped->get().index;
   separate_errors_from_records(fetches, exchange.client.error_gate);
 
   Writer& response = exchange.response;

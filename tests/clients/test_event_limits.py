@@ -113,3 +113,15 @@ def test_retention_metrics_count_from_the_first_event(start_cluster, create_inst
         assert 0 < metrics["events_retention_ratio"] < 0.1
         instance.stop()
         instance.start().wait_for_index(1)
+
+
+def test_consecutive_fetches_serve_each_partition_although_one_event_fills_a_response(start_cluster, create_instance):
+    cluster = start_cluster()
+    instance = create_instance(cluster).start().wait_for_index(execute_commands(cluster, make_deposits(100)))
+    connection = KafkaConnection(instance)
+    partitions = [(index, 0, 2**20) for index in range(PARTITION_COUNT)]
+    served_partitions = []
+    for _ in range(2 * PARTITION_COUNT):
+        response = connection.send_request(FetchRequest[4](-1, 0, 0, 1, 0, [(TOPIC, partitions)]))
+        served_partitions.extend(result[0] for result in response.topics[0][1] if result[-1])
+    assert served_partitions == 2 * list(range(PARTITION_COUNT))
