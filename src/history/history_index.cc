@@ -88,12 +88,15 @@ class ErrorLogger final : public rocksdb::Logger {
   }
 };
 
-rocksdb::Options make_options(const RetentionFilter& filter) {
+rocksdb::Options make_options(const RetentionFilter& filter, const std::filesystem::path& directory) {
   rocksdb::Options options;
   options.create_if_missing = true;
   options.unordered_write = true;  // The shards do not wait for each other.
   options.max_background_jobs = 6;
   options.max_write_buffer_number = 4;
+  // No compaction starts before level0_file_num_compaction_trigger buffers are stored, so they must fit a small volume.
+  options.write_buffer_size =
+      std::clamp<std::uint64_t>(std::filesystem::space(directory).capacity / 64, kMebibyte, 64 * kMebibyte);
   options.max_open_files = kMaxOpenFileCount;
   options.info_log = std::make_shared<ErrorLogger>();
   options.compression = rocksdb::kLZ4Compression;
@@ -137,7 +140,7 @@ class HistoryIndex::Implementation {
     if (!open_database()) {
       log_message(LogLevel::kInfo, "rebuilding {}, because the stored events have another start", directory_.native());
       database_.reset();
-      check_status(rocksdb::DestroyDB(directory_, make_options(filter_)));
+      check_status(rocksdb::DestroyDB(directory_, make_options(filter_, directory_)));
       CHECK(open_database());
     }
     max_size_bytes_ = std::filesystem::space(directory_).capacity / 5 * 2;
@@ -222,7 +225,7 @@ class HistoryIndex::Implementation {
     create_private_directory(directory_);
     chmod(directory_.c_str(), S_IRWXU);  // A filesystem without modes refuses it.
     rocksdb::DB* database = nullptr;
-    check_status(rocksdb::DB::Open(make_options(filter_), directory_, &database));
+    check_status(rocksdb::DB::Open(make_options(filter_, directory_), directory_, &database));
     database_.reset(database);
     for (std::size_t shard = 0; shard < kShardCount; ++shard) {
       const ShardRecord record = read_shard_record(shard);
