@@ -12,6 +12,7 @@
 #include "protocol/seal.h"
 #include "protocol/stalls.h"
 #include "stream/stream_connection.h"
+#include "support/known_issue.h"
 
 namespace flatlog::cluster_test {
 namespace {
@@ -137,6 +138,13 @@ TEST_F(AccessTest, SubscriberCertificatesSendOnlyTheirOwnStreamRequests) {
     }
     EXPECT_EQ(cluster_.get_status().at("archive").is_null(), name == "reports");
   }
+}
+
+TEST_F(AccessTest, KnownIssueConsumerWithTheArchiversCertificateCanReportAnArchive) {
+  // `flatlog tail` and `flatlog archive` both use this certificate by default.
+  const std::unique_ptr<Network> network = create_client_network(get_config(), "subscriber");
+  check_known_issue(is_stream_request_refused(*network, StreamFrameType::kReportArchive),
+                    "a consumer that shares the archiver's certificate can overwrite its report");
 }
 
 }  // namespace

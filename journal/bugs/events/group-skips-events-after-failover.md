@@ -13,7 +13,7 @@ until the peer returns or its `--peer` is removed. What remains: a first commit 
 whenever the peer is silent would stop every group with an uncommitted partition at each host failure, and refusing first commits
 meanwhile would leave a restarted consumer without an offset too. Only a quorum removes it.
 
-**Test.** `test_group_waits_for_the_instance_that_may_have_its_offset`.
+**Test.** `test_group_waits_for_the_instance_that_may_have_its_offset`. What remains is `tests/open_bugs/known/first_commit_in_partition_is_lost.py`.
 
 Before choosing the errors of this and the related fixes, a proxy injected each one for 12 s:
 
