@@ -193,7 +193,20 @@ def test_outage_that_ends_between_two_reads_is_no_gap(is_stopped):
                          ids=["none", "error", "corrupt"])
 def test_read_returns_the_commands_of_all_frames_that_have_arrived(last_frame):
     output = b"".join(build_frame(16, entry) + build_frame(17) for entry in ENTRIES) + last_frame
-    with serve_node(lambda request: output) as node, Subscription(make_config(node)) as subscription:
+    has_started, has_received_all = threading.Event(), threading.Event()
+
+    def answer_request(request):
+        if struct.unpack_from("<Q", request, 8)[0] == 4:  # The subscription's thread has reconnected.
+            has_received_all.set()
+            return
+        has_started.wait(TIMEOUT_S)
+        yield output
+        raise ConnectionError
+
+    with serve_node(answer_request) as node, Subscription(make_config(node)) as subscription:
+        assert subscription.read_commands(timeout_s=0) == []
+        has_started.set()
+        assert has_received_all.wait(TIMEOUT_S)
         assert [command.log_index for command in subscription.read_commands()] == [2, 3]
         assert subscription.next_index == 4
 
