@@ -13,4 +13,4 @@ timeout. Otherwise it is 11.2 s.
 the links between its followers are fast or equally slow. So do the followers, because those links carry no entries until an
 election. Only a bandwidth probe or a trial election could tell, and both add load to links that may be saturated.
 
-**Test.** `SaturatedLinkScenario.SteadyDeliveryBehindAQueueCausesNoElection`.
+**Test.** `SaturatedLinkScenario.SteadyDeliveryBehindAQueueCausesNoElection`. `KnownIssueLeaderWithTheOnlySaturatedLinksKeepsLeading` is the expected failure for the cost.

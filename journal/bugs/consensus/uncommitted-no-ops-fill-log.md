@@ -26,6 +26,15 @@ rounds complete without a commit, and each rejoin needs them. Once they have fil
 default log has 24,576 blocks of 4 KiB. Rounds also repeat while a member that the recovery set needs restarts without its marker, each
 time within an election timeout and before the set has waited.
 
+**Two failed attempts** at the pending command, both implemented and run:
+
+| Attempt | Result |
+|---|---|
+| While the last round is complete but uncommitted and the log is full, a rebooted member's messages request no round | The logs filled as before, by two entries per reboot. The member's incarnation record also requests a round. |
+| With 60 such entries, no round starts unless a voter is damaged | The logs kept their space, but the only intact voter stayed unverified. At the restart of replica 2 the leader lost its quorum and stepped down, and no election followed. `EveryRebootDuringAPendingCommandIsVerified` failed too. |
+
+So each reboot needs its round, and a fix must reuse the blocks of complete rounds, which changes the log format.
+
 **Tests.** `RejoinScenario.RebuildsWhileAMajorityIsStalledDoNotFillAFollowersLog` and
 `RebootsBesideAStalledVoterStartNoRoundUntilTheRecoverySetHasWaited`. The latter failed a first version, which ignored a voter once its stall
 made it count as unreachable. `DeletedFileScenario.KnownIssueRebootsDuringAPendingCommandFillTheLogs` is the expected failure.

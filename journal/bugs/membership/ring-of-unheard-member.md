@@ -23,3 +23,4 @@ not, so that member may need its previous ring before it can complete a majority
 **Tests.** `RingSizeScenario.LeaderRespectsTheRingOfAMemberThatItNeverHeard`, `SmallRingIsRespectedAfterARestartOfAllOtherMembers`,
 `SmallRingIsRespectedAfterRepeatedRestarts`, `FollowerLearnsOfASmallRingFromItsLeader`,
 `EqualRingsKeepTheirLimitAfterARestartOfAllOtherMembers` and `DirectoryWithoutRingRecordsAssumesEqualRings`.
+`KnownIssueShrunkRingCompletesNoMajorityAfterABurst` is the expected failure for the shrunk ring, and checks the workaround.

@@ -18,10 +18,11 @@ segment's later headers instead would not work for the oldest segment, whose reu
 transient, so it can still make a later start damaged.
 
 **Why the unreadable block stays open.** Once its segment is the next to be reused, no start can decide. The writer may have put one
-acknowledged batch into that block, and all readable bytes are the same as if it had not. Three ways to narrow it were rejected, without an
+acknowledged batch into that block, and all readable bytes are the same as if it had not. Three ways to narrow it were rejected, the first after an
 implementation:
 
-- Overwriting the block destroys a batch after a transient error, a failed write stops a node that could run, and a block that stays unreadable hides the mark.
+- Overwriting the block made the expected failure pass. But after a transient error, a read from index 1 then returned nothing, although the batch had been intact
+  (`TransientReadErrorOfAFirstBlockLosesNoEntry`). A failed write would also stop a node that could run, and a block that stays unreadable hides the mark.
 - A mark in another file must be cleared durably before the reuse, which 0.2.0 would not do after a rollback.
 - Inferring from the allocation order that another segment was next relies on later headers, which can be leftovers. A wrong inference
   loses acknowledged entries, while the present rule costs a repair from the peers.

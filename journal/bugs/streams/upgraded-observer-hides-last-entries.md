@@ -11,6 +11,9 @@ the last entries until the observer has a source. `recover` obtains them.
 directory, so trusting the flag alone would [serve uncommitted commands](removed-leader-as-observer-commits-tail.md). The two
 metadata records can be the same in both directories, so only a source can decide.
 
+**Failed attempt.** Any last batch counted as an observer's if the last run was an observer's. The expected failure then passed, but
+`RemovedLeaderThatRestartsAsAnObserverDoesNotCommitItsTail` and `StartAsAnObserverDoesNotProveTheEntriesOfAReplica` each applied an entry that no majority had stored.
+
 **If the withheld entries exceeded the ring,** the observer did not start at all. It now replays those that fit, and starts damaged. So it
 changes no file until a source follows a leader, and then fetches the rest. That run writes no `metadata.ring`, which would prove the
 omitted entries to be committed. A directory that last ran as a replica is still refused.

@@ -2,6 +2,7 @@
 #include "simulation/scenarios/scenario.h"
 #include "storage/identity/metadata_file.h"
 #include "storage/identity/side_records.h"
+#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -264,6 +265,24 @@ TEST_F(RingSizeScenario, LeaderRespectsTheRingOfAMemberThatItNeverHeard) {
   start_nodes({3});
   wait_for_leader();
   commit_commands(1);
+}
+
+// See journal/bugs/membership/ring-of-unheard-member.md.
+TEST_F(RingSizeScenario, KnownIssueShrunkRingCompletesNoMajorityAfterABurst) {
+  shrink_ring_of_stopped_replica_3();
+  submit_burst([&] { stall_disks({2}, 10 * kSecond); });
+  const Index index = get_status(1).last_index;
+  ASSERT_GT(index, get_status(1).commit_index + 30);
+  crash_nodes({2});
+  advance_time(kSecond);
+  start_nodes({3});
+  advance_time(10 * kSecond);
+  const bool is_committed = get_status(1).commit_index >= index;
+  crash_nodes({3});
+  get_node(3).set_ring_size_factor(32);
+  start_nodes({3});
+  wait_until("the previous ring ends the outage", [&] { return get_status(1).commit_index >= index; });
+  check_known_issue(is_committed, "commits stop until replica 3 has its previous ring");
 }
 
 TEST_F(RingSizeScenario, SmallRingIsRespectedAfterARestartOfAllOtherMembers) {

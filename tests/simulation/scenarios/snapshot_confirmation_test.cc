@@ -1,6 +1,7 @@
 // A snapshot waits for a majority's results also when its node cannot store a result record, and that wait ends.
 #include "simulation/raw_client.h"
 #include "simulation/scenarios/scenario.h"
+#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -212,6 +213,39 @@ TEST_P(SnapshotConfirmationScenario, OnlyVoterConfirmsItsOwnResults) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Sources, SnapshotConfirmationScenario, testing::Bool());
+
+using ObserverRingScenario = SnapshotConfirmationScenario;
+
+// See "Limits" in journal/snapshot-confirmation.md.
+TEST_F(ObserverRingScenario, KnownIssueObserverWithAFullLogNeedsTheRecordInItsRing) {
+  ClusterOptions options{.replica_count = 3, .observer_count = 1};
+  options.config.segment_size_bytes *= 8;
+  start_cluster(options);
+  crash_nodes({1, 2, 3});
+  for (const ReplicaId id : {1, 2, 3}) get_node(id).set_ring_size_factor(32);
+  start_nodes({1, 2, 3});
+  elect_leader(1);
+  converge_cluster();
+  const auto commit_next_command = [&] {
+    commit_commands(1, kCommandBytes);
+    advance_time(10 * kMillisecond);
+  };
+  get_node(4).pause_task("snapshotter", kForever);
+  while (get_status(4).log_free_bytes > 10 * kCommandBytes) commit_next_command();
+  drop_reports();
+  for (int count = 0; count < 100; ++count) commit_next_command();
+  heal_network();
+  advance_time(kSecond);
+  get_node(4).pause_task("snapshotter", 0);
+  const Index index = get_status(1).commit_index;
+  advance_time(10 * kSecond);
+  const bool is_current = get_status(4).applied_index >= index;
+  crash_nodes({4});
+  get_node(4).set_ring_size_factor(32);
+  start_nodes({4});
+  converge_cluster();
+  check_known_issue(is_current, "the observer stalls until it has a larger ring");
+}
 
 }  // namespace
 }  // namespace flatlog

@@ -884,6 +884,22 @@ TEST_F(ArchiveTest, CorruptVersionIsNotTakenForANewerFormat) {
   EXPECT_EQ(ArchiveReader(std::vector{directory}).read_entries(6, kMaxIndex, known_id, [](const Entry&) {}), 25);
 }
 
+// So accepting the split archive of the next test would accept a loss of entries 56 to 60.
+TEST_F(ArchiveTest, SplitArchiveWithoutItsGapFileEqualsTwoIncompleteArchives) {
+  const auto read_file = [](const fs::path& path) {
+    std::ifstream file(path, std::ios::binary);
+    return std::string(std::istreambuf_iterator<char>(file), {});
+  };
+  const EntryId previous = write_archive(root / "history", 50);
+  for (const fs::path& path : {directory, root / "longer"}) write_archive(path, 5);
+  write_entries_after_gap(directory, previous, 55);
+  write_entries_after_gap(root / "longer", previous, 60);
+  write_entries_after_gap(root / "later", previous, 55);
+  EXPECT_EQ(read_file(get_file_path(1)), read_file(root / "longer" / get_file_path(1).filename()));
+  EXPECT_EQ(read_file(get_file_path(51)), read_file(root / "later" / get_file_path(51).filename()));
+  EXPECT_FALSE(read_file(get_file_path(51)).empty());
+}
+
 TEST_F(ArchiveTest, KnownIssueArchiveSplitAtAGapNeedsItsGapFile) {
   write_archive(directory, 5);
   write_entries_after_gap(directory, write_archive(root / "history", 50), 55);

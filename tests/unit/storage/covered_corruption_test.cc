@@ -82,6 +82,14 @@ TEST_F(CoveredCorruptionTest, SkippedSegmentHeaderIsNoDamageAfterARebootAtARollo
   EXPECT_EQ(read_ids(21, last_index), get_appended_ids(21, last_index));
 }
 
+TEST_F(CoveredCorruptionTest, TransientReadErrorOfAFirstBlockLosesNoEntry) {
+  disk.fail_block_reads(find_batch(1).file_name, 0);
+  ASSERT_EQ(start_process(), kVerified);
+  disk.clear_read_failures();
+  ASSERT_EQ(start_process(), kVerified);
+  EXPECT_EQ(read_ids(1, 30), get_appended_ids(1, 30));
+}
+
 // See journal/bugs/storage/corrupt-header-outlasts-verification.md.
 TEST_F(CoveredCorruptionTest, KnownIssueUnreadableFirstBlockIsDamageAfterARebootAtARollover) {
   disk.fail_block_reads(find_batch(1).file_name, 0);
