@@ -594,20 +594,29 @@ TEST(OverloadControllerFewGatewaysTest, QueueThatGrowsSlowlyIsBounded) {
   for (int second = 0; second < 30; ++second) EXPECT_LE(model.run_for(kSecond).ok_p99_ns, 350 * kMillisecond) << second;
 }
 
+bool has_refusals_on_slower_path(int delay_ms) {
+  OverloadModel model(2);
+  model.conditions = {.offered_rate = 3'000};
+  model.run_for(kSecond);
+  model.conditions.network_capacity = 0;
+  model.run_for(400 * kMillisecond);
+  // The connection starts slowly, so a queue stands at first.
+  model.conditions = {.offered_rate = 3'000, .network_capacity = 1'000, .reply_delay_ns = delay_ms * kMillisecond};
+  model.run_for(kSecond);
+  model.conditions.network_capacity = 1e6;
+  model.run_for((delay_ms < 250 ? 5 : 40) * kSecond);
+  return model.run_for(5 * kSecond).count_refusals() > 0;
+}
+
 TEST(OverloadControllerFewGatewaysTest, PathThatIsSlowerAfterAnOutageCarriesTheWholeLoad) {
   for (const int delay_ms : {20, 70, 150, 350, 700}) {
-    OverloadModel model(2);
-    model.conditions = {.offered_rate = 3'000};
-    model.run_for(kSecond);
-    model.conditions.network_capacity = 0;
-    model.run_for(400 * kMillisecond);
-    // The connection starts slowly, so a queue stands at first.
-    model.conditions = {.offered_rate = 3'000, .network_capacity = 1'000, .reply_delay_ns = delay_ms * kMillisecond};
-    model.run_for(kSecond);
-    model.conditions.network_capacity = 1e6;
-    model.run_for((delay_ms < 250 ? 5 : 40) * kSecond);
-    EXPECT_EQ(model.run_for(5 * kSecond).count_refusals(), 0) << "delay_ms=" << delay_ms;
+    EXPECT_FALSE(has_refusals_on_slower_path(delay_ms)) << "delay_ms=" << delay_ms;
   }
+}
+
+TEST(OverloadControllerFewGatewaysTest, KnownIssuePathNearTheTargetDelayStaysLimited) {
+  check_known_issue(!has_refusals_on_slower_path(230) && !has_refusals_on_slower_path(265),
+                    "a session refuses requests on an idle path of 230 or 265 ms");
 }
 
 TEST(OverloadControllerFewGatewaysTest, WritesOf250MsDoNotStopTheAdmissions) {
