@@ -229,7 +229,8 @@ groups:
         # A node of version 0.1 has no flatlog_build_info.
         expr: >-
           count by (job) (count by (job, version) (
-            flatlog_build_info or on (job, instance) flatlog_term
+            (flatlog_build_info or on (job, instance) flatlog_term)
+            unless on (job, instance) flatlog_role{role="removed"} == 1
           )) > 1
         for: 1h
         labels: {severity: warning}
@@ -239,7 +240,7 @@ groups:
       - alert: FlatlogSettingsDiffer
         expr: >-
           count by (job, key) (count_values by (job, key) ("value",
-            flatlog_setting_configured unless on (job, instance) flatlog_role{role="observer"} == 1
+            flatlog_setting_configured unless on (job, instance) flatlog_role{role=~"observer|removed"} == 1
           )) > 1
         for: 30m
         labels: {severity: warning}

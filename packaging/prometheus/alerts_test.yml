@@ -372,6 +372,8 @@ tests:
       - {series: 'flatlog_build_info{job="flatlog",instance="a",version="0.2.0"}', values: 1x600}
       - {series: 'flatlog_term{job="flatlog",instance="b"}', values: 1x600}
       - {series: 'flatlog_build_info{job="flatlog",instance="b",version="0.2.0"}', values: 1x280 stale}
+      - {series: 'flatlog_build_info{job="flatlog",instance="c",version="0.3.0"}', values: 1x600}
+      - {series: 'flatlog_role{job="flatlog",instance="c",role="removed"}', values: 1x600}
     alert_rule_test:
       - {eval_time: 65m, alertname: FlatlogMixedVersions}
       - eval_time: 140m
@@ -387,6 +389,8 @@ tests:
       - {series: 'flatlog_setting_configured{job="flatlog",instance="b",key="max_holds"}', values: 10x140 20x160}
       - {series: 'flatlog_setting_configured{job="flatlog",instance="c",key="max_holds"}', values: 30x300}
       - {series: 'flatlog_role{job="flatlog",instance="c",role="observer"}', values: 1x300}
+      - {series: 'flatlog_setting_configured{job="flatlog",instance="d",key="max_holds"}', values: 40x300}
+      - {series: 'flatlog_role{job="flatlog",instance="d",role="removed"}', values: 1x300}
     alert_rule_test:
       - {eval_time: 34m, alertname: FlatlogSettingsDiffer}
       - eval_time: 70m
