@@ -30,7 +30,7 @@ void add_learner(AdminSession& session, ReplicaId id) {
 
 void promote_learner(AdminSession& session, ReplicaId id) {
   // The voters that commit the probe are, with the learner, a majority of the new membership.
-  session.get_operator().probe_disks(id);
+  session.get_operator().probe_disks([id](ReplicaId each) { return each == id; });
   change_membership(session, RequestType::kPromoteLearner, {id}, "a voter");
 }
 
@@ -41,7 +41,7 @@ void remove_member(AdminSession& session, ReplicaId id) {
       std::ranges::none_of(session.poll_statuses(session.get_timeout_ns(), find_serving_leader), lists_member)) {
     throw_error("node {} is an observer, not a member; to remove it, stop it and delete its [[observer]] table", id);
   }
-  session.get_operator().probe_disks();
+  session.get_operator().probe_disks([id](ReplicaId each) { return each != id; });
   change_membership(session, RequestType::kRemoveMember, {id}, "removed; stop it and delete its data directory");
 }
 

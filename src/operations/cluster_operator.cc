@@ -107,7 +107,7 @@ ClusterView ClusterOperator::poll_views(const WaitCondition& find_obstacle, Nano
   }
 }
 
-void ClusterOperator::probe_disks(ReplicaId id) {
+void ClusterOperator::probe_disks(const std::function<bool(ReplicaId)>& is_selected) {
   const Nanoseconds timeout_ns = std::min(kMaxRoundTimeoutNs, timeout_ns_ / 4);
   const NodeStatuses nodes = client_.wait_for_statuses(timeout_ns, kMinStragglerTimeoutNs, find_serving_leader);
   // The promotion of a voter is a no-op.
@@ -118,7 +118,7 @@ void ClusterOperator::probe_disks(ReplicaId id) {
   wait_for_view([&](const ClusterView& view) {
     const auto& peers = view.get_leader().peers;
     const auto* const peer = std::ranges::find_if(peers, [&](const PeerStatus& each) {
-      return (id == 0 || each.id == id) && is_working_member(each) && each.match_index < reply.index;
+      return (!is_selected || is_selected(each.id)) && is_working_member(each) && each.match_index < reply.index;
     });
     return peer == peers.end() ? "" : fmt::format("replica {} has not stored index {}", peer->id, reply.index);
   });

@@ -47,8 +47,9 @@ class ClusterOperator {
   // The same, but already its first round has time for a distant node. A silent node therefore delays it.
   ClusterView wait_for_complete_view(const WaitCondition& find_obstacle = {});
   // A stalled disk shows only while it has something to write. So this commits a no-op, and waits until each member,
-  // or only `id`, has stored it or no longer counts as working. It does nothing if the cluster cannot commit one soon.
-  void probe_disks(ReplicaId id = 0);
+  // or each that `is_selected`, has stored it or no longer counts as working. It does nothing if the cluster cannot
+  // commit one soon.
+  void probe_disks(const std::function<bool(ReplicaId)>& is_selected = {});
   // Repeats `run_step` with a new view until it returns true. A refusal because a replica lags ends only that step.
   void run_steps(const std::function<bool(const ClusterView&)>& run_step);
 

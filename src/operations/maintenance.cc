@@ -21,7 +21,7 @@ std::string explain_refused_drain(const ClusterView& view, ReplicaId id) {
 
 ReplicaId drain_replica(ClusterOperator& cluster, ReplicaId id, Nanoseconds duration_ns) {
   CHECK_GT(duration_ns, 0);
-  cluster.probe_disks();
+  cluster.probe_disks([id](ReplicaId each) { return each != id; });
   try {
     cluster.send_record(RequestType::kDrainReplica, DrainRequest{id, duration_ns});
   } catch (const RefusalError& error) {
@@ -49,7 +49,7 @@ std::vector<ReplicaId> wait_until_healthy(ClusterOperator& cluster, ReplicaId id
   const auto is_observer = [id](const NodeConfig& node) { return node.id == id && node.is_observer; };
   std::optional<Index> index;
   cluster.wait_for_view();
-  cluster.probe_disks();
+  cluster.probe_disks([id](ReplicaId each) { return id == 0 || each == id; });
   return list_nodes(cluster.wait_for_view([&](const ClusterView& view) {
     if (id != 0 && view.get_membership().find_member(id) == nullptr &&
         std::ranges::none_of(cluster.get_config().nodes, is_observer)) {

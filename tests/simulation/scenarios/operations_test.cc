@@ -184,6 +184,16 @@ TEST_F(OperationsScenario, GuardsDoNotCountAStalledDiskOfAnIdleCluster) {
   }
 }
 
+TEST_F(OperationsScenario, GuardsDoNotWaitForAStalledDiskThatCannotAffectThem) {
+  ClusterOptions options{.replica_count = 3};
+  options.config.disk_stall_timeout_ns = 60 * kSecond;
+  start_cluster(options);
+  stall_disks({3}, kHour);
+  EXPECT_EQ(run_operation([](ClusterOperator& cluster) { wait_until_healthy(cluster, 2); }), "");
+  EXPECT_THAT(run_operation(make_drain(2), 5 * kSecond), HasSubstr("replica 3 has not stored"));
+  EXPECT_EQ(run_operation(make_drain(3)), "");
+}
+
 TEST_F(OperationsScenario, SurvivorWithAStalledDiskReportsTheLostMajority) {
   start_cluster();
   stall_disks({2}, kHour);
