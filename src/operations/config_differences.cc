@@ -25,7 +25,7 @@ std::vector<OutdatedSetting> list_outdated_settings(const ClusterView& view, con
         std::ranges::count(names.parameter_names, setting.key) == 0) {
       continue;  // No key of the file is known to set it.
     }
-    OutdatedSetting outdated{setting.key, std::nullopt, setting.configured_value};
+    OutdatedSetting outdated{setting.key, std::nullopt, setting.configured_value, is_option && !setting.is_capacity};
     if (setting.is_capacity) outdated.cluster_value = std::max(setting.configured_value, setting.effective_value);
     if (!is_option || local_settings) {
       const auto file_setting = std::ranges::find(file_settings, setting.key, &NamedSetting::key);
@@ -38,6 +38,12 @@ std::vector<OutdatedSetting> list_outdated_settings(const ClusterView& view, con
     if (setting.is_capacity ? value < outdated.cluster_value : value != outdated.cluster_value)
       outdated_settings.push_back(outdated);
   }
+  const auto add_size = [&](const char* key, std::uint64_t file_value, std::uint64_t cluster_value) {
+    if (file_value < cluster_value) outdated_settings.push_back({key, file_value, cluster_value});
+  };
+  const ReplicaStatus& leader = view.get_leader();
+  add_size("ring_size_mib", config.ring_size_bytes / kMebibyte, leader.ring_capacity_bytes / kMebibyte);
+  add_size("segment_count", config.segment_count, leader.log_capacity_bytes / config.segment_size_bytes);
   return outdated_settings;
 }
 

@@ -77,8 +77,9 @@ std::string make_config_text(const fs::path& config_path, const Config& config, 
   toml::table root = toml::parse(text);
   std::optional<StateMachineSettings> local_settings;
   if (type != nullptr) local_settings = LocalState(config, *type).state.get_local_settings().state_machine;
-  const std::vector<OutdatedSetting> settings = list_outdated_settings(view, config, type, local_settings);
+  std::vector<OutdatedSetting> settings = list_outdated_settings(view, config, type, local_settings);
   log_outdated_settings(config_path, settings);
+  if (type == nullptr) std::erase_if(settings, std::mem_fn(&OutdatedSetting::is_parameter));
   for (const OutdatedSetting& setting : settings) {
     toml::table& table = find_cluster_key(setting.key) != nullptr
                              ? root
@@ -100,6 +101,10 @@ void write_certificate(const Config& config, ReplicaId id, const fs::path& outpu
   const TlsFiles files = get_tls_files(config.tls.directory, name);
   for (const fs::path& path : {files.ca_path, files.certificate_path, files.key_path})
     fs::copy_file(path, output_directory / path.filename(), fs::copy_options::overwrite_existing);
+}
+
+void check_writable(const fs::path& directory) {
+  if (access(directory.c_str(), W_OK) != 0) throw_system_error("cannot write to {}", directory.string());
 }
 
 // Throws Error if `output_path` exists, and is not the file of `replacement`.
@@ -140,8 +145,12 @@ std::optional<Member> try_add_replacement(ClusterOperator& cluster, const Cluste
   if (!has_files) {
     text = make_config_text(config_path, config, type, view, old_id, replacement);
     std::ignore = parse_config(text, output_path);
-    if (config.tls.is_enabled) check_authority(config.tls.directory);
+    if (config.tls.is_enabled) {
+      check_authority(config.tls.directory);
+      check_writable(config.tls.directory);
+    }
     create_private_directory(host.output_directory);
+    check_writable(host.output_directory);
   }
   // The leader's membership may be uncommitted. A repeated request commits an entry after it.
   if (!view.get_membership().has_voter(replacement.id) && !add_learner(cluster, view, replacement)) return std::nullopt;

@@ -39,6 +39,7 @@ int main(int argc, char** argv) try {
   std::ifstream file(config_path.parent_path() / ("node-" + id + ".build"));
   file >> build.min_version >> build.max_version >> build.version_1_limit >> build.apply_delay_ns >> wall_clock_error_s;
   CHECK(!file.fail());
+  file >> build.settings.parameters[0];  // Optional.
   StateMachineType payments = make_payment_type(build);
   payments.capacity_names = {"max_payments"};
   payments.parameter_names = {"payment_timeout_ms"};

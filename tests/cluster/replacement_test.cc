@@ -1,9 +1,12 @@
 // `admin replace` and `admin drain` on real processes.
+#include <fstream>
 #include <list>
 #include <set>
 
 #include "cluster/deposit_load.h"
 #include "config/config_file.h"
+#include "support/known_issue.h"
+#include "support/mount_namespace.h"
 
 namespace flatlog::cluster_test {
 namespace {
@@ -28,6 +31,13 @@ class OperatorHost {
     return make_arguments({"admin", "replace", "--replica", std::to_string(old_id), "--host", "127.0.0.1", "--port",
                            std::to_string(base_port_ + 10 + old_id), "--output",
                            get_output_path(old_id).parent_path()});
+  }
+
+  // Runs `admin replace` until it has written the new replica's file, and returns that.
+  [[nodiscard]] Config write_replica_files(ReplicaId old_id) const {
+    const FlatlogProcess command(make_replacement(old_id));
+    wait_until("the new replica's file", [&] { return std::filesystem::exists(get_output_path(old_id)); });
+    return load_config(get_output_path(old_id));
   }
 
   // Runs `admin replace`, and the new replica with the file that it writes.
@@ -65,6 +75,53 @@ TEST(ReplacementTest, WritesTheClustersCapacitiesAndEachMembersOwnTable) {
   const CommandResult permission =
       run_flatlog(outdated_host.make_arguments({"admin", "allow-bare-majority", "--timeout-ms", "60000", "--json"}));
   EXPECT_THAT(permission.parse_json().at("replicas").get<std::vector<int>>(), testing::IsSupersetOf({3, 4, 5}));
+}
+
+TEST(ReplacementTest, WritesTheClustersRingAndLogSizes) {
+  TestCluster cluster({.replica_count = 1});
+  const OperatorHost host(cluster);
+  const Config outdated = load_config(host.get_config_path());
+  cluster.set_key("segment_count", std::to_string(outdated.segment_count + 1));
+  cluster.set_key("ring_size_mib", std::to_string(2 * outdated.ring_size_bytes / kMebibyte));
+  cluster.start_cluster();
+  const Config written = host.write_replica_files(1);
+  EXPECT_EQ(written.segment_count, outdated.segment_count + 1);
+  EXPECT_EQ(written.ring_size_bytes, 2 * outdated.ring_size_bytes);
+}
+
+TEST(ReplacementTest, KnownIssueWritesAKeyThatTheLeaderDoesNotReport) {
+  TestCluster cluster({.replica_count = 1});
+  const OperatorHost host(cluster);
+  cluster.set_key("subscriber_timeout_ms", "54321");
+  cluster.start_cluster();
+  check_known_issue(host.write_replica_files(1).subscriber_timeout_ns == 54321 * kMillisecond,
+                    "replace copies the outdated subscriber_timeout_ms");
+}
+
+TEST(ReplacementTest, WritesNoOptionFromAnEmbeddedStateMachinesParameter) {
+  TestCluster cluster({.replica_count = 1, .state_machine = "payments"});
+  // The last field is the parameter of payment_timeout_ms, in nanoseconds.
+  std::ofstream(cluster.get_directory() / "node-1.build") << "1 1 0 0 0 5000000000";
+  LocalCluster servers({cluster.get_config_path(), FLATLOG_EMBEDDED_SERVER});
+  cluster.get_nodes().format_replicas();
+  servers.start_node(1);
+  cluster.wait_for_leader();
+  EXPECT_THAT(OperatorHost(cluster).write_replica_files(1).state_machine_options, testing::IsEmpty());
+}
+
+TEST(ReplacementTest, AddsNoLearnerWhoseCertificateItCannotWrite) {
+  TestCluster cluster({.replica_count = 1, .init_arguments = {"--tls"}});
+  cluster.start_cluster();
+  const OperatorHost host(cluster);
+  const std::filesystem::path tls_directory = host.get_config_path().parent_path() / "tls";
+  std::filesystem::create_directory(tls_directory);
+  run_in_mount_namespace([&] {
+    bind_directory(cluster.get_directory() / "tls", tls_directory);
+    ASSERT_EQ(mount(nullptr, tls_directory.c_str(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY, nullptr), 0);
+    EXPECT_THAT(run_flatlog(host.make_replacement(1)), FailsWith("Read-only file system"));
+  });
+  wait_until("a status without a learner",
+             [&] { return cluster.get_status().value("learners", Json()) == Json::array(); });
 }
 
 TEST(ReplacementTest, WritesNoFileForAnIdBeforeTheClusterHasAssignedIt) {

@@ -9,6 +9,6 @@ its start.
 except where the file has a higher capacity, and both it and `status` name each difference.
 
 **Cost.** A file in which a value changes loses its comments. Keys that the leader does not report, such as
-`segment_count`, are still copied.
+`recovery_timeout_ms`, are still copied.
 
 **Test.** `ReplacementTest.WritesTheClustersCapacitiesAndEachMembersOwnTable`.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "stream_cluster.h"
+#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -34,6 +35,18 @@ class ArchiveMonitorTest : public ::testing::Test, public StreamCluster {
     return details;
   }
 };
+
+TEST_F(ArchiveMonitorTest, KnownIssueSecondRestartKeepsTheSilenceSinceTheFirst) {
+  commit_entries(10);
+  nodes[3]->storage.archive_report.next_index = 9;  // Saved by a process that stopped before it noticed the silence.
+  ArchiveMonitor monitor(nodes[3]->view);
+  monitor.update_lag(clock.get_monotonic_ns(), /*is_current=*/true);
+  scheduler.sleep_for(40 * kSecond);
+  monitor.save_report(clock.get_monotonic_ns());
+  const ArchiveStatus archive = get_details_after_restart(3).archive;
+  EXPECT_EQ(archive.next_index, 9);
+  check_known_issue(archive.report_age_ns >= 40 * kSecond, "each restart resets the age of the last report");
+}
 
 TEST_F(ArchiveMonitorTest, RestartKeepsTheAgeAndTheLagOfASilentArchiverOnly) {
   commit_entries(10);
