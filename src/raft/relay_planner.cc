@@ -57,6 +57,7 @@ void RelayPlanner::record_response(const Peer& peer, const AppendResponse& respo
   Route& route = get_route(peer);
   if (route.sample_index && get_progress(peer).match_index >= *route.sample_index) {
     const Nanoseconds sample_ns = context_.now_ns - route.sample_start_ns;
+    if (route.is_in_trial) end_trial(route, sample_ns);
     route.write_delay_ns +=
         (sample_ns - route.write_delay_ns) / (route.write_delay_ns == 0 ? 1 : kWriteDelayGainDivisor);
     // The average lags behind a rise, and a single sample may be unusually low.
@@ -75,7 +76,7 @@ void RelayPlanner::detect_relay_failure(const Peer& peer, const AppendResponse& 
   const Nanoseconds now_ns = context_.now_ns;
   const bool has_progress = std::exchange(route.received_index, progress.received_index) != progress.received_index;
   // A recipient that has restarted may know less than its earlier responses showed.
-  if (route.relay == nullptr || has_progress || response.status != AppendStatus::kAccepted ||
+  if (get_relay(peer) == nullptr || has_progress || response.status != AppendStatus::kAccepted ||
       response.received_index >= context_.log.get_last_index()) {
     route.stall_start_ns = 0;
     return;
@@ -170,22 +171,43 @@ void RelayPlanner::update_routes() {
     const Peer* relay = select_relay(*peer, is_in_quorum, recipient_counts);
     if (relay != nullptr) ++recipient_counts[context_.peers.get_slot_index(*relay)];
     Route& route = get_route(*peer);
-    if (relay == nullptr && is_due_for_trial(route)) route.next_trial_ns = context_.now_ns + kMinTrialIntervalNs;
     if (std::exchange(route.relay, relay) != relay) route.stall_start_ns = route.congestion_start_ns = 0;
+    update_trial(route);
   }
 }
 
-// A recipient's delay includes its relay's link, so only a direct route shows whether that link is the slow part. If
-// it is not, both followers then have a high min_write_delay_ns, and no further trial follows.
-bool RelayPlanner::is_due_for_trial(const Route& route) const {
-  return route.relay != nullptr && context_.now_ns >= route.next_trial_ns &&
-         get_route(*route.relay).write_delay_ns > (kTrialDelayFactor * route.min_write_delay_ns) + kTrialDelayMarginNs;
+// A recipient's delay includes its relay's link, so only a direct route shows whether that link is the slow part. The
+// relay keeps its own direct route meanwhile, because the recipient's link may be slower still.
+void RelayPlanner::update_trial(Route& route) {
+  if (route.relay == nullptr) {
+    route.is_in_trial = false;
+    return;
+  }
+  const Nanoseconds relay_delay_ns = get_route(*route.relay).write_delay_ns;
+  if (route.is_in_trial) {
+    const Nanoseconds sample_ns = context_.now_ns - route.sample_start_ns;
+    if (route.sample_index && sample_ns > relay_delay_ns) end_trial(route, sample_ns);
+  } else if (context_.now_ns >= route.next_trial_ns &&
+             relay_delay_ns > (kTrialDelayFactor * route.min_write_delay_ns) + kTrialDelayMarginNs) {
+    route.is_in_trial = true;
+    route.next_trial_ns = context_.now_ns + kMinTrialIntervalNs;
+    route.sample_index.reset();
+  }
+}
+
+// If the whole network is slow, `sample_ns` is high, so no further trial follows.
+void RelayPlanner::end_trial(Route& route, Nanoseconds sample_ns) {
+  route.is_in_trial = false;
+  route.min_write_delay_ns = sample_ns;
+  if (2 * sample_ns >= get_route(*route.relay).write_delay_ns) return;
+  route.relay = nullptr;
+  route.write_delay_ns = sample_ns;
+  next_update_ns_ = 0;
 }
 
 // A relayed follower replaces a direct one only if it is twice as fast, so that noise changes no route.
 Nanoseconds RelayPlanner::get_rank_delay_ns(const Peer& peer) const {
   const Route& route = get_route(peer);
-  if (is_due_for_trial(route)) return (kTrialDelayFactor * route.min_write_delay_ns) + kTrialDelayMarginNs;
   const Nanoseconds delay_ns =
       std::max(route.write_delay_ns, route.sample_index ? context_.now_ns - route.sample_start_ns : 0);
   return route.relay == nullptr ? delay_ns : 2 * delay_ns + estimate_jitter_ns(context_, routes_);

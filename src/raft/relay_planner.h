@@ -20,7 +20,10 @@ class RelayPlanner {
     return context_.options.replication_mode == ReplicationMode::kRelayed || schedule_.is_relaying();
   }
   // Returns null if the leader sends to `peer` itself. A relay has no relay.
-  [[nodiscard]] const Peer* get_relay(const Peer& peer) const { return get_route(peer).relay; }
+  [[nodiscard]] const Peer* get_relay(const Peer& peer) const {
+    const Route& route = get_route(peer);
+    return route.is_in_trial ? nullptr : route.relay;
+  }
 
   // Call before each cycle's sends.
   void update_due_routes() {
@@ -44,6 +47,7 @@ class RelayPlanner {
     // does not rise with the relay's delay.
     Nanoseconds min_write_delay_ns = 0;
     Nanoseconds next_trial_ns = 0;
+    bool is_in_trial = false;  // It keeps `relay` for its rank, but gets its entries from the leader for one sample.
 
     Nanoseconds congestion_start_ns = 0;  // 0 unless its latest responses show a queue that is not draining.
     std::size_t max_backlog_bytes = 0;    // Since then.
@@ -63,7 +67,8 @@ class RelayPlanner {
   [[nodiscard]] std::size_t get_bytes_after(Index index) const;
   void track_queue(const Peer& peer);
   [[nodiscard]] bool is_link_saturated() const;
-  [[nodiscard]] bool is_due_for_trial(const Route& route) const;
+  void update_trial(Route& route);
+  void end_trial(Route& route, Nanoseconds sample_ns);
   [[nodiscard]] Nanoseconds get_rank_delay_ns(const Peer& peer) const;
   void detect_relay_failure(const Peer& peer, const AppendResponse& response);
   void update_mode();

@@ -15,6 +15,12 @@ LeaderPreference::LeaderPreference(RaftContext& context, const HealthModel& heal
     backoff.transfer_count = 0;
 }
 
+// Without entries, no sample replaces a slow one, and a transfer delays no commit.
+bool LeaderPreference::is_slow(const Peer& peer) const {
+  const Nanoseconds idle_ns = context_.get_log_time_ns() - context_.log.get_last_timestamp_ns();
+  return health_.get_health(peer).is_slow && idle_ns < context_.timing.stall_retention_ns;
+}
+
 // A candidacy deposes this leader even if it fails, so the voter must have shown that it reaches a majority.
 bool LeaderPreference::is_qualified(const Peer& peer) const {
   const MemberReport& report = reports_.get_report(peer).member;
@@ -23,9 +29,6 @@ bool LeaderPreference::is_qualified(const Peer& peer) const {
     return false;
   }
   const PeerHealth health = health_.get_health(peer);
-  // Without entries, no sample replaces a slow one, and a transfer delays no commit.
-  const Nanoseconds idle_ns = context_.get_log_time_ns() - context_.log.get_last_timestamp_ns();
-  if (health.is_slow && idle_ns < context_.timing.stall_retention_ns) return false;
   const auto is_reachable = [&](const Peer& voter, const PeerHealth& voter_health) {
     return voter_health.can_store_entries() && (context_.is_local(voter) || &voter == &peer ||
                                                 context_.peers.has_voter_bit(report.responding_voter_mask, voter));
@@ -39,7 +42,9 @@ void LeaderPreference::run_timer() {
   const PerPeer<Nanoseconds> previous_ns = std::exchange(qualified_since_ns_, {});
   for (const Peer* peer : context_.peers.get_voters()) {
     const std::size_t index = context_.peers.get_slot_index(*peer);
-    if (is_qualified(*peer))
+    if (!is_slow(*peer)) last_fast_ns_[index] = context_.now_ns;
+    // Any disk has a few slow writes now and then, so these only postpone a transfer that is due.
+    if (is_qualified(*peer) && context_.now_ns - last_fast_ns_[index] < context_.options.disk_stall_timeout_ns)
       qualified_since_ns_[index] = previous_ns[index] != 0 ? previous_ns[index] : context_.now_ns;
   }
 }
@@ -51,7 +56,8 @@ const Peer* LeaderPreference::find_due_voter() const {
     return std::tuple(get_since_ns(peer) != 0, peer->placement.leader_priority, -get_since_ns(peer));
   });
   const Nanoseconds delay_ns = context_.options.leader_return_delay_ns << context_.return_backoff.transfer_count;
-  return get_since_ns(best) != 0 && context_.now_ns - get_since_ns(best) >= delay_ns ? best : nullptr;
+  return get_since_ns(best) != 0 && context_.now_ns - get_since_ns(best) >= delay_ns && !is_slow(*best) ? best
+                                                                                                        : nullptr;
 }
 
 void LeaderPreference::record_transfer() {

@@ -19,12 +19,14 @@ class LeaderPreference {
   void record_transfer();
 
  private:
+  [[nodiscard]] bool is_slow(const Peer& peer) const;
   [[nodiscard]] bool is_qualified(const Peer& peer) const;
 
   RaftContext& context_;
   const HealthModel& health_;
   const MemberReports& reports_;
   PerPeer<Nanoseconds> qualified_since_ns_{};  // 0 unless it is qualified.
+  PerPeer<Nanoseconds> last_fast_ns_{};
 };
 
 }  // namespace flatlog

@@ -58,9 +58,10 @@ void LeadershipTransfer::run_cycle() {
   if (context_.is_awaiting_results) extend_deadline(target);
   if (context_.now_ns < next_request_ns_) return;
   // The target's vote takes as long as one of the writes before it. If this leader appended again meanwhile, the
-  // candidacy would depose it but could not win.
+  // candidacy would depose it but could not win. An idle leader has waited for no write, but knows the round trip.
   const Nanoseconds max_write_ns = context_.options.disk_stall_timeout_ns + context_.options.election_timeout_ns;
-  const Nanoseconds write_ns = std::min(context_.now_ns - start_ns_, max_write_ns);
+  const Nanoseconds write_ns =
+      std::min(std::max(context_.now_ns - start_ns_, progress.pacer.get_min_round_trip_ns()), max_write_ns);
   if (next_request_ns_ == 0) deadline_ns_ = std::max(deadline_ns_, context_.now_ns + 2 * write_ns);
   send_timeout_now(target, deadline_ns_ - context_.now_ns, context_.is_awaiting_results ? kBacklogFlag : 0);
   next_request_ns_ = context_.now_ns + context_.options.heartbeat_interval_ns;

@@ -113,6 +113,24 @@ TEST_F(SlowMinorityScenario, RelaysBehindSlowLinksAreReplaced) {
   }
 }
 
+// The recipients' lowest delays are those through their relays, so a rise of all delays starts their trials.
+TEST_F(SlowMinorityScenario, TrialOfARecipientBehindASlowLinkDelaysNoCommit) {
+  constexpr Nanoseconds kDiskDelayNs = 6 * kMillisecond;
+  for (const ReplicaIds& slow_ids : {ReplicaIds{2}, ReplicaIds{2, 3}}) {
+    const std::size_t replica_count = (2 * slow_ids.size()) + 1;
+    SCOPED_TRACE(replica_count);
+    start_without_load(get_options(replica_count, ReplicationMode::kRelayed));
+    inject_fault_gradually(Fault::kSlowLeaderLink, slow_ids, 80 * kMillisecond);
+    for (int count = 0; count < 3; ++count) {
+      offer_load(2 * kSecond);
+      for (ReplicaId id = 1; id <= replica_count; ++id) inject_fault(Fault::kSlowDisk, id, kDiskDelayNs);
+      // A command may wait for the write in flight and for its own.
+      expect_no_delay_or_election(500 * kMillisecond, 2 * kDiskDelayNs);
+      for (ReplicaId id = 1; id <= replica_count; ++id) inject_fault(Fault::kSlowDisk, id, 0);
+    }
+  }
+}
+
 TEST_F(SlowMinorityScenario, LeadershipReturnsToAPreferredVoterOnlyWhileItIsFast) {
   for (const auto& [fault, delay_ms] :
        {std::pair{Fault::kSlowDisk, 60}, {Fault::kSlowDisk, 400}, {Fault::kSlowOutboundLink, 150}}) {
@@ -127,6 +145,21 @@ TEST_F(SlowMinorityScenario, LeadershipReturnsToAPreferredVoterOnlyWhileItIsFast
     offer_load(12 * kSecond);
     EXPECT_EQ(get_cluster().find_leader(), 3);
   }
+}
+
+TEST_F(SlowMinorityScenario, ShortPeriodsOfSlowWritesDoNotPreventTheReturn) {
+  ClusterOptions options = get_options(3);
+  options.leader_priorities = {1, 1, 9};
+  start_without_load(options);
+  // The return is due during the second period, and must wait for its end.
+  for (int count = 0; count < 2; ++count) {
+    offer_load(150 * kMillisecond);
+    inject_fault(Fault::kSlowDisk, 3, 60 * kMillisecond);
+    expect_no_delay_or_election(400 * kMillisecond);
+    inject_fault(Fault::kSlowDisk, 3, 0);
+  }
+  offer_load(350 * kMillisecond);
+  EXPECT_EQ(get_cluster().find_leader(), 3);
 }
 
 TEST_F(SlowMinorityScenario, LeadershipReturnsIfAMajorityIsAsSlowOrTheClusterIsIdle) {
@@ -189,6 +222,17 @@ TEST_F(SlowMinorityScenario, TargetIgnoresTheRequestOfAnAbandonedTransfer) {
     advance_time(300 * kMillisecond);
     expect_no_delay_or_election(2 * kSecond);
   }
+}
+
+TEST_F(SlowMinorityScenario, IdleLeaderTransfersToAVoterWhoseRoundTripExceedsTheElectionTimeout) {
+  start_without_load(get_options(3));
+  inject_fault_gradually(Fault::kSlowOutboundLink, {2}, 120 * kMillisecond);
+  // The minimum of the round trips covers up to 10 s.
+  offer_load(11 * kSecond);
+  advance_time(kSecond);
+  ASSERT_TRUE(send_member_request(1, RequestType::kTransferLeadership, 2).is_ok());
+  advance_time(kSecond);
+  EXPECT_EQ(get_cluster().find_leader(), 2);
 }
 
 TEST_F(SlowMinorityScenario, TransferSucceedsAfterADelayedReport) {
