@@ -145,7 +145,7 @@ flatlog_add_random_mutation_test(change_transport_early "send order changed" DAT
 flatlog_add_random_mutation_test(commit_unmatched_entries "${lost_commit}|without a durable majority")
 flatlog_add_random_mutation_test(count_own_unsynced_entries "without a durable majority")
 flatlog_add_random_mutation_test(count_superseded_incarnation ${lost_commit} OTHER_SYMPTOMS)
-flatlog_add_random_mutation_test(count_unverified_acknowledgements ${lost_commit})
+flatlog_add_random_mutation_test(count_unverified_acknowledgements ${lost_commit} OTHER_SYMPTOMS)
 flatlog_add_random_mutation_test(count_unverified_votes ${lost_commit} OTHER_SYMPTOMS)
 flatlog_add_random_mutation_test(durable_before_sync "without a durable majority|CHECK")
 flatlog_add_random_mutation_test(ignore_marker ${lost_commit} OTHER_SYMPTOMS)
