@@ -29,12 +29,12 @@ struct Event {
 };
 
 struct AppliedEntry {
-  CommandContext context;      // session_id and sequence are 0 unless it is a command.
-  std::uint64_t checksum = 0;  // The previous_checksum of the position after this entry.
-  bool is_command = false;
+  CommandContext context;       // session_id and sequence are 0 unless it is a command.
+  std::uint64_t checksum = 0;   // The previous_checksum of the position after this entry.
+  bool is_command = false;      // Also false for one of the configuration's skipped_commands.
   std::uint64_t submitter = 0;  // A hash of the subject of the certificate that registered the session. 0 without TLS.
   Bytes command;
-  Bytes result;
+  Bytes result;  // Empty if apply_command returned a size above kMaxResultBytes.
 };
 
 class EventOutput {

@@ -84,7 +84,7 @@ class AuditReader::Implementation {
                            .checksum = header.checksum,
                            .term = header.term});
       }
-      if (header.type == EntryType::kCommand) record_command(make_committed_command(entry));
+      if (replay_.get_state().executes_command(header)) record_command(make_committed_command(entry));
     }
     expiries_.clear();
   }

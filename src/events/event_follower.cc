@@ -55,7 +55,7 @@ void EventFollower::follow_log(Nanoseconds timeout_ns) {
   const auto prepare_entry = [this](const Entry& entry) {
     if (!builder_) join_store();
     if (saver_) saver_->prepare_entry(entry);
-    if (entry.header.type == EntryType::kCommand) {
+    if (replay_->get_state().executes_command(entry.header)) {
       publisher_.prepare_command(replay_->get_state().get_state_machine(), entry.payload);
     }
   };
@@ -103,7 +103,7 @@ void EventFollower::publish_entry(const Entry& entry) {
   const ReplicatedState& state = replay_->get_state();
   const EntryHeader& header = entry.header;
   AppliedEntry applied{.context = {header.index, header.timestamp_ns}, .checksum = header.checksum};
-  if (header.type == EntryType::kCommand) {
+  if (state.executes_command(header)) {
     applied.context = header.get_command_context();
     applied.is_command = true;
     applied.submitter = state.get_sessions().find_session(header.session_id)->replicated.identity;
@@ -116,7 +116,7 @@ void EventFollower::publish_entry(const Entry& entry) {
   }
   builder_->start_entry({header.index, header.checksum, header.timestamp_ns});
   publisher_.publish_entry(state.get_state_machine(), applied, *builder_);
-  if (applied.is_command) last_command_index_ = header.index;
+  if (header.type == EntryType::kCommand) last_command_index_ = header.index;
   // A result record confirms the entries up to the previous one.
   if (builder_->get_size_bytes() >= kMaxBuilderBytes || (needs_confirmation_ && header.type == EntryType::kNoOp))
     append_blocks();

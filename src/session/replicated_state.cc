@@ -86,10 +86,8 @@ inline void ReplicatedState::advance_time(const EntryHeader& header) {
 
 inline ResultHeader ReplicatedState::execute_command(const EntryHeader& header, Bytes command, ResultBuffer result) {
   advance_time(header);
-  for (const SessionCommandId& id : skipped_commands_) {
-    if (id == SessionCommandId{header.session_id, header.sequence}) [[unlikely]]
-      return {.failure = CommandFailure::kSkipped};
-  }
+  if (is_skipped(header)) [[unlikely]]
+    return {.failure = CommandFailure::kSkipped};
   try {
     const std::size_t size_bytes = state_machine_->apply_command(header.get_command_context(), command, result);
     if (size_bytes > kMaxResultBytes) [[unlikely]]

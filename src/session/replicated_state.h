@@ -150,6 +150,10 @@ class ReplicatedState {
   [[nodiscard]] const StateMachineType& get_type() const { return type_; }
   // The version in force, or 0 before the first settings entry.
   [[nodiscard]] StateMachineVersion get_version() const { return version_; }
+  // Returns whether the entry is a command that is passed to the state machine.
+  [[nodiscard]] bool executes_command(const EntryHeader& header) const {
+    return header.type == EntryType::kCommand && !is_skipped(header);
+  }
   // Precondition: the last applied entry is a command.
   [[nodiscard]] const WindowSlot& get_last_result() const { return *last_result_slot_; }
   [[nodiscard]] const ClusterSettings& get_settings() const { return progress_.settings; }
@@ -187,6 +191,9 @@ class ReplicatedState {
   };
 
   static bool can_offload_control_entry(const EntryHeader& header);
+  [[nodiscard]] bool is_skipped(const EntryHeader& header) const {
+    return std::ranges::count(skipped_commands_, SessionCommandId{header.session_id, header.sequence}) != 0;
+  }
   void advance_time(const EntryHeader& header);
   ResultHeader execute_command(const EntryHeader& header, Bytes command, ResultBuffer result);
   // `get_result` has the header and a ResultBuffer as arguments, and returns a ResultHeader.

@@ -11,6 +11,7 @@
 #include "cluster/survivors.h"
 #include "flatlog/audit.h"
 #include "flatlog/backup.h"
+#include "flatlog/client.h"
 #include "unit/stream/entry_encoding.h"
 
 namespace flatlog::cluster_test {
@@ -35,6 +36,29 @@ TEST(AuditFaultTest, ReadReturnsAtItsTimeoutWhileOnlyALaggingNodeAnswers) {
   const std::span<const AuditEvent> events = reader.read_events(kTimeoutNs);
   ASSERT_EQ(events.size(), 1);
   EXPECT_EQ(events.front().context.index, index);
+}
+
+TEST(AuditFaultTest, SkippedCommandHasNoEvent) {
+  TestCluster cluster({.replica_count = 1});
+  cluster.start_cluster();
+  BlockingClient client(cluster.get_config_path());
+  const auto execute_command = [&] { return client.execute_command(view_bytes(std::uint64_t{0}), kTimeoutNs); };
+  const Index first_index = execute_command().index;
+  const auto read_commands = [&](Index last_index) {
+    std::vector<CommandContext> commands;
+    AuditReader reader({.config_path = cluster.get_config_path()}, first_index, last_index);
+    while (!reader.is_finished()) {
+      for (const AuditEvent& event : reader.read_events(kSecond)) commands.push_back(event.context);
+    }
+    return commands;
+  };
+  const CommandContext first = read_commands(first_index).at(0);
+  ASSERT_THAT(cluster.run_command({"admin", "skip-command", "--session-id", fmt::to_string(first.session_id),
+                                   "--sequence", fmt::to_string(first.sequence + 1)}),
+              Succeeds());
+  restart_only(cluster, {1});
+  ASSERT_EQ(execute_command().reason, Reason::kCommandSkipped);
+  EXPECT_EQ(read_commands(cluster.deposit_amount(1, 5).at("index")).size(), 2);
 }
 
 TEST(AuditFaultTest, FailedReadDoesNotAdvanceTheNextIndex) {

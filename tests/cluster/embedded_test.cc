@@ -346,6 +346,17 @@ TEST(FailedCommandTest, RemedyInTheErrorOfAThrowingCommandRestoresService) {
   cluster.start_servers(kVersion1);
   EXPECT_EQ(cluster.pay_amount(100).total, 900);
   EXPECT_EQ(replay_log(cluster, kVersion1), 900);
+
+  events::EventStore store({.directory = cluster.get_directory() / "events"});
+  const StateMachineType type = make_payment_type(kVersion1);
+  const std::unique_ptr<EventPublisher> publisher = create_result_publisher(type);
+  events::EventFollower follower({cluster.get_config_path()}, 1, *publisher, store);
+  const Index last_index = cluster.get_node_status(cluster.wait_for_leader()).at("commit_index");
+  wait_until("the events of all entries", [&] {
+    follower.follow_log(kMillisecond);
+    return store.get_status().last.index >= last_index;
+  });
+  EXPECT_EQ(store.get_status().appended_event_count, 2U);
 }
 
 TEST(EmbeddedStatusTest, ShowsTheNamesOfTheStateMachine) {
