@@ -35,6 +35,18 @@ void check_rollbacks(const ClusterView& view, Warnings& warnings) {
                   describe_values(nodes)));
 }
 
+void check_state_disputes(const ClusterView& view, Warnings& warnings) {
+  NodesByValue nodes;
+  for (const DetailedNode& node : view.list_detailed_nodes()) {
+    if (node.details.is_state_disputed != 0) nodes["refused"].push_back(node.id);
+  }
+  if (nodes.empty()) return;
+  warnings.push_back(
+      fmt::format("the voters' states differ, and no majority tells which is right, so backups and rebuilds are {}. "
+                  "See \"Diverged results\" in docs/operations/runbook.md",
+                  describe_values(nodes)));
+}
+
 void check_clocks(const ClusterView& view, Warnings& warnings) {
   NodesByValue offsets;
   for (const DetailedNode& node : view.list_detailed_nodes()) {
@@ -262,6 +274,7 @@ ClusterHealth assess_health(const ClusterView& view, std::int64_t now_s) {
   Warnings& warnings = health.warnings;
   check_seals(view, warnings);
   check_rollbacks(view, warnings);
+  check_state_disputes(view, warnings);
   check_clocks(view, warnings);
   check_versions(view, warnings);
   health.settings = check_settings(view, warnings);

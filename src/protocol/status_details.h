@@ -101,6 +101,7 @@ struct StatusDetails {
   std::uint32_t max_revocation_count = 0;
   Index enforced_revocation_index = 0;          // Of the last revocation's entry that the node's network enforces.
   std::uint64_t lacks_archive_report_time = 0;  // 1 if archive.report_age_ns is the time since the process started.
+  std::uint64_t is_state_disputed = 0;  // 1 while the node serves no new snapshot, because the voters' states differ.
 
   [[nodiscard]] bool is_source_outdated() const { return source_age_ns > max_source_age_ns; }
   [[nodiscard]] bool has_clock_disagreement() const {

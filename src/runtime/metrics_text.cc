@@ -189,6 +189,7 @@ void add_version_metrics(MetricsWriter& writer, const StatusDetails& details) {
        {ResultState::kConsistent, ResultState::kDisputed, ResultState::kOutvoted, ResultState::kDiverged}) {
     writer.add_sample(format_label("state", get_name(state)), state == details.result_state);
   }
+  writer.add_sample(format_label("state", "state_disputed"), details.is_state_disputed);
 }
 
 void add_clock_metrics(MetricsWriter& writer, const StatusDetails& details) {

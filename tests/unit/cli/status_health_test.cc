@@ -78,6 +78,11 @@ class StatusHealthTest : public testing::Test {
 
 TEST_F(StatusHealthTest, ValuesAtTheThresholdsAreHealthy) { EXPECT_THAT(get_warnings(), IsEmpty()); }
 
+TEST_F(StatusHealthTest, DisputedStateIsAWarning) {
+  get_details(1).is_state_disputed = get_details(3).is_state_disputed = 1;
+  EXPECT_THAT(get_warnings(), ElementsAre(HasSubstr("backups and rebuilds are refused on nodes 1, 3")));
+}
+
 TEST_F(StatusHealthTest, ReplicasAndObserversOfRefusedVersionsAreNamed) {
   set_version_0_1(1);
   get_details(3).version = {"0.2.0"};
