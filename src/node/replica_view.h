@@ -104,6 +104,7 @@ struct ConfirmationState {
 struct StateCheckState {
   // Each step of a download stores its snapshot's index, and the sequencer clears it.
   std::atomic<Index> requested_index = 0;
+  std::atomic<bool> has_backup_request = false;  // The same, for the download of a backup.
   // The sequencer stores these. A download of a snapshot above the index waits before its last frame, or fails if the
   // state is disputed.
   std::atomic<Index> servable_index = 0;
@@ -114,6 +115,8 @@ struct StateCheckState {
   std::atomic<Index> awaited_index = 0;
   // The StateCheckForwarder stores an awaited_index for which the source cannot request a comparison.
   std::atomic<Index> refused_index = 0;
+  // Of the last checkpoint that the sequencer has applied. Nothing compares the checksum of an earlier one.
+  std::atomic<Index> checkpoint_index = 0;
 
   void request_check(Index index) {
     if (index > requested_index) requested_index = index;

@@ -20,6 +20,7 @@ bool has_vote(const Peer& peer) {
 }  // namespace
 
 void StateAuditor::record_entry(const EntryHeader& header) {
+  if (header.type == EntryType::kCheckpoint) replica_.tasks.state_check.checkpoint_index = header.index;
   const std::optional<StateRecord> record = decode_state_record(header);
   if (!record) return;
   record_ = *record;
@@ -74,9 +75,12 @@ void StateAuditor::update_wait(Index applied_index, Index checksum_index) {
     wait_.snapshot_index = std::max(wait_.snapshot_index, index);
     wait_.request_ns = now_ns;
   }
+  wait_.has_backup |= shared.has_backup_request.exchange(false);
   if (wait_.snapshot_index <= confirmed_index_ || now_ns - wait_.request_ns > timeout_ns) wait_ = {};
   if (wait_.snapshot_index == 0 || is_disputed_) provisional_index_ = 0;
   const bool has_timed_out = now_ns - wait_.start_ns > timeout_ns + (2 * wait_.checksum_duration_ns);
+  // A second instance reaches no checkpoint during a save, so a backup's timeout starts once it has caught up.
+  if (!has_timed_out && wait_.has_backup && source_.get_delayed_index() <= wait_.applied_index) wait_.start_ns = now_ns;
   // Only the first checksum extends the wait, or repeated checkpoints would extend it without a bound.
   if (!has_timed_out && checksum_index <= wait_.applied_index && source_.is_computing_checksum())
     wait_.checksum_duration_ns = now_ns - wait_.start_ns;
@@ -135,18 +139,20 @@ void StateAuditor::run_leader(const StateReport& own_report) {
   const Nanoseconds now_ns = raft_.get_running_time_ns();
   const Term term = raft_.get_vote_state().term;
   if (check_.term != term) check_ = {.term = term, .duration_ns = check_.duration_ns};
-  if (!check_.is_running) {
-    if (!is_check_due()) return;
+  if (!check_.is_running && is_check_due()) {
     check_ = {term, raft_.append_entry(EntryType::kCheckpoint, view_bytes(CheckpointRequest{})), true};
     check_time_ns_ = now_ns;
     return;
   }
-  if (source_.is_computing_checksum()) check_.duration_ns = now_ns - check_time_ns_;
+  if (!check_.is_running && !check_.is_overdue) return;
+  if (check_.is_running && source_.is_computing_checksum()) check_.duration_ns = now_ns - check_time_ns_;
   const bool has_timed_out =
+      check_.is_overdue ||
       now_ns - check_time_ns_ > (kReportTimeoutFactor * replica_.config.election_timeout_ns) + (2 * check_.duration_ns);
   const std::optional<StateRecord> record = count_votes(own_report, has_timed_out);
   if (record) raft_.append_entry(encode_state_record(*record), {});
   check_.is_running = !record && !has_timed_out;
+  check_.is_overdue = !record && has_timed_out;
 }
 
 std::optional<StateRecord> StateAuditor::count_votes(const StateReport& own_report, bool is_final) const {

@@ -26,6 +26,7 @@ class StateAuditor {
     Index checkpoint_index = 0;
     bool is_running = false;
     Nanoseconds duration_ns = 0;  // Of its own state checksum.
+    bool is_overdue = false;      // It has timed out without a record. Late reports count until the next one starts.
   };
 
   // The wait of the snapshot downloads for a comparison.
@@ -35,6 +36,7 @@ class StateAuditor {
     Nanoseconds start_ns = 0;
     Nanoseconds request_ns = 0;  // When a download was last active.
     Nanoseconds checksum_duration_ns = 0;
+    bool has_backup = false;
   };
 
   void compare_checksum(const ResultProbe& own_probe);

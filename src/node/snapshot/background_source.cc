@@ -22,7 +22,9 @@ bool BackgroundSource::follow_log() {
   apply_entries(entries);
   progress_.update_results(state_);
   progress_.backlog_count = last_index - std::min(last_index, progress_.applied_index);
-  return !entries.empty() && progress_.backlog_count != 0;
+  const bool has_backlog = !entries.empty() && progress_.backlog_count != 0;
+  delayed_index_ = has_backlog ? progress_.applied_index : kNotDelayed;
+  return has_backlog;
 }
 
 void BackgroundSource::apply_entries(Bytes entries) {
@@ -37,9 +39,11 @@ void BackgroundSource::apply_entries(Bytes entries) {
     }
     progress_.applied_bytes += get_entry_size(entry->payload.size());
     if (entry->header.type != EntryType::kCheckpoint) continue;
-    is_computing_checksum_ = true;
-    store_state_checksum({entry->header.index, state_.compute_state_checksum()});
-    is_computing_checksum_ = false;
+    if (entry->header.index >= replica_.tasks.state_check.checkpoint_index) {
+      is_computing_checksum_ = true;
+      store_state_checksum({entry->header.index, state_.compute_state_checksum()});
+      is_computing_checksum_ = false;
+    }
     if (load_struct<CheckpointRequest>(entry->payload).saves_snapshot == 0) continue;
     progress_.requested_index = entry->header.index;
     return;
@@ -53,6 +57,7 @@ void BackgroundSource::load_snapshot(SnapshotReader& reader) {
 }
 
 SavedState BackgroundSource::open_state(Index /*requested_index*/, bool needs_size) {
+  delayed_index_ = progress_.applied_index;
   ChecksumOutput dry_run;
   if (needs_size) state_.save_snapshot(dry_run);
   return {state_, std::make_unique<SnapshotView>(), progress_.applied_bytes, dry_run.get_size_bytes()};

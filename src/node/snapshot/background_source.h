@@ -17,6 +17,7 @@ class BackgroundSource final : public SnapshotSource {
   void load_snapshot(SnapshotReader& reader) override;
   SavedState open_state(Index requested_index, bool needs_size) override;
   [[nodiscard]] bool is_computing_checksum() const override { return is_computing_checksum_; }
+  [[nodiscard]] Index get_delayed_index() const override { return delayed_index_; }
 
  private:
   // Stops after a checkpoint that asks for a snapshot.
@@ -27,6 +28,7 @@ class BackgroundSource final : public SnapshotSource {
   CommittedEntryReader reader_;
   SourceProgress progress_;
   std::atomic<bool> is_computing_checksum_ = false;
+  std::atomic<Index> delayed_index_ = kNotDelayed;
 };
 
 }  // namespace flatlog

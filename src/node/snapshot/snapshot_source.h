@@ -55,6 +55,8 @@ struct SavedState {
 // The instance that snapshots are saved from. For the snapshotter's Task, except where noted.
 class SnapshotSource {
  public:
+  static constexpr Index kNotDelayed = std::numeric_limits<Index>::max();
+
   virtual ~SnapshotSource() = default;
 
   // Returns whether more entries can be applied at once.
@@ -77,6 +79,8 @@ class SnapshotSource {
   virtual void wait_for_readers() {}
   // Any thread.
   [[nodiscard]] virtual bool is_computing_checksum() const = 0;
+  // Any thread. The applied index of a second instance while it saves or has a backlog, and otherwise kNotDelayed.
+  [[nodiscard]] virtual Index get_delayed_index() const { return kNotDelayed; }
   // Any thread. Of the last checkpoint that has one.
   [[nodiscard]] StateChecksum get_state_checksum() const { return state_checksum_.load(); }
 

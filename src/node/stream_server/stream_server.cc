@@ -368,6 +368,8 @@ class HistoryTask final : public ConsumerTask {
   Outcome serve_consumer(const StreamRound& round, Consumer& consumer) override {
     if (!consumer.poll_connection(round)) return consumer.is_finished() ? Outcome::kNeedsOtherTask : Outcome::kWaiting;
     if (consumer.is_snapshot_download()) {
+      if ((consumer.get_request().frame.reserved & kBackupRequestFlag) != 0)
+        get_replica().tasks.state_check.has_backup_request = true;
       return get_sender().send_from_snapshot(round, consumer) ? Outcome::kHasBacklog : Outcome::kWaiting;
     }
     if (consumer.is_salvage()) {

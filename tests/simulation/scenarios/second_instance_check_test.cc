@@ -1,0 +1,135 @@
+// State checks of a state machine without tables, whose second instance either saves or applies entries.
+#include "simulation/scenarios/payment_scenario.h"
+#include "stream/entry_stream.h"
+
+namespace flatlog {
+namespace {
+
+struct PaddingBuild {
+  std::byte value{};
+  std::size_t save_count = 0;
+};
+
+// Its state is padding that no result shows.
+class PaddingStateMachine final : public StateMachine {
+ public:
+  explicit PaddingStateMachine(PaddingBuild& build) : build_(build), padding_(200'000, build.value) {}
+  std::size_t apply_command(const CommandContext& /*context*/, Bytes /*command*/, ResultBuffer /*result*/) override {
+    return 0;
+  }
+  void save_snapshot(SnapshotOutput& output) const override {
+    ++build_.save_count;
+    output.write_bytes(padding_);
+  }
+  void load_snapshot(SnapshotInput& input) override { input.read_bytes(padding_); }
+
+ private:
+  PaddingBuild& build_;
+  std::vector<std::byte> padding_;
+};
+
+struct PaddingTypes {
+  std::array<PaddingBuild, 3> builds;
+  std::array<StateMachineType, 3> types;
+};
+
+// The types outlive the cluster.
+class SecondInstanceCheckScenario : protected PaddingTypes, public PaymentScenario {
+ protected:
+  // A save takes 10 s, and the log needs none. Replica 1 leads.
+  void start_with_values(const std::array<std::uint8_t, 3>& values) {
+    ClusterOptions options{.replica_count = 3};
+    options.config.snapshot_bytes_per_s = 20'000;
+    options.config.segment_count = 200;
+    start_cluster(kVersion1, options);
+    allow_divergence();
+    for (const ReplicaId id : {1, 2, 3}) {
+      PaddingBuild& build = builds.at(id - 1) = {std::byte{values.at(id - 1)}};
+      types.at(id - 1) = {.name = "payments", .create = [&build](const auto& /*options*/, auto& /*memory*/) {
+                            return std::make_unique<PaddingStateMachine>(build);
+                          }};
+      get_node(id).crash_process();
+      get_node(id).set_state_machine_type(types.at(id - 1));
+      get_node(id).start_process();
+      get_cluster().advance_time(kSecond);
+    }
+    ASSERT_TRUE(transfer_leadership(1));
+  }
+
+  Index commit_checkpoint(std::uint64_t saves_snapshot) {
+    const Index index = send_request(RequestType::kCheckpoint, CheckpointRequest{saves_snapshot}).header.index;
+    get_cluster().advance_time(100 * kMillisecond);
+    return index;
+  }
+
+  // The first snapshot stays unconfirmed.
+  void begin_second_save() {
+    const Index index = commit_checkpoint(1);
+    for (const ReplicaId id : {1, 2, 3})
+      wait_until("a snapshot is published", [&] { return get_node(id).get_status().snapshot_index >= index; });
+    commit_checkpoint(1);
+    for (const ReplicaId id : {1, 2, 3}) ASSERT_EQ(get_node(id).get_status().is_saving_snapshot, 1);
+  }
+
+  bool try_download_snapshot(ReplicaId id, bool is_backup) {
+    SimulatedCluster& cluster = get_cluster();
+    EntryStream stream(cluster.get_config(), cluster.get_admin_network(), cluster.get_admin_clock(),
+                       {.sources = get_subscriber_sources(cluster.get_config(), id, /*random_seed=*/1),
+                        .first_index = 1,
+                        .unavailable_timeout_ns = kSecond,
+                        .role = ReaderRole::kSubscriber,
+                        .is_backup = is_backup});
+    const auto read_content = [](Term /*term*/, const SnapshotInfo& info, SnapshotInput& input) {
+      std::vector<std::byte> content(info.size_bytes);
+      input.read_bytes(content);
+    };
+    try {
+      return stream.download_snapshot(read_content).has_value();
+    } catch (const ClusterUnavailable&) {
+      return false;
+    }
+  }
+};
+
+TEST_F(SecondInstanceCheckScenario, RestartComputesOnlyTheLastCheckpoint) {
+  start_with_values({0, 0, 0});
+  Index index = 0;
+  for (int count = 0; count < 20; ++count) index = commit_checkpoint(0);
+  get_cluster().advance_time(kSecond);
+  get_node(2).crash_process();
+  builds[1].save_count = 0;
+  get_node(2).start_process();
+  wait_until("the last checksum is computed", [&] { return get_node(2).get_status().state_checksum_index == index; });
+  EXPECT_LE(builds[1].save_count, 2);  // The last entry is known to be committed only after the replay.
+}
+
+TEST_F(SecondInstanceCheckScenario, BackupDuringASaveGetsNoDivergedSnapshot) {
+  start_with_values({0, 1, 0});
+  begin_second_save();
+  EXPECT_FALSE(try_download_snapshot(2, /*is_backup=*/true));
+  EXPECT_TRUE(try_download_snapshot(3, /*is_backup=*/true));
+}
+
+TEST_F(SecondInstanceCheckScenario, BackupDuringASaveEndsOnceThatIsComplete) {
+  start_with_values({0, 0, 0});
+  begin_second_save();
+  EXPECT_TRUE(try_download_snapshot(2, /*is_backup=*/true));
+  EXPECT_GT(get_node(2).get_status().state_checksum_index, get_node(2).get_status().snapshot_index);
+}
+
+TEST_F(SecondInstanceCheckScenario, OtherDownloadsDoNotWaitForASave) {
+  start_with_values({0, 0, 0});
+  begin_second_save();
+  EXPECT_TRUE(try_download_snapshot(2, /*is_backup=*/false));
+  EXPECT_EQ(get_node(2).get_status().is_saving_snapshot, 1);
+}
+
+TEST_F(SecondInstanceCheckScenario, DisputeIsInTheStatus) {
+  start_with_values({0, 1, 2});
+  EXPECT_EQ(get_node(1).get_details().is_state_disputed, 0);
+  get_cluster().advance_time(70 * kSecond);
+  for (const ReplicaId id : {1, 2, 3}) EXPECT_EQ(get_node(id).get_details().is_state_disputed, 1);
+}
+
+}  // namespace
+}  // namespace flatlog
