@@ -113,8 +113,9 @@ TEST_F(SecondInstanceCheckScenario, BackupDuringASaveGetsNoDivergedSnapshot) {
 TEST_F(SecondInstanceCheckScenario, BackupDuringASaveEndsOnceThatIsComplete) {
   start_with_values({0, 0, 0});
   begin_second_save();
+  const Index commit_index = get_node(2).get_status().commit_index;
   EXPECT_TRUE(try_download_snapshot(2, /*is_backup=*/true));
-  EXPECT_GT(get_node(2).get_status().state_checksum_index, get_node(2).get_status().snapshot_index);
+  EXPECT_GT(get_node(2).get_status().state_checksum_index, commit_index);
 }
 
 TEST_F(SecondInstanceCheckScenario, OtherDownloadsDoNotWaitForASave) {
