@@ -258,7 +258,7 @@ groups:
         expr: flatlog_result_state{state!="consistent"} == 1
         labels: {severity: critical}
         annotations:
-          summary: A node's results differ from the others', and it answers no client.
+          summary: A node's results or state differ from the others'.
           description: Stop any upgrade, and see "Diverged results" in the runbook.
       - alert: FlatlogClockDisagrees
         expr: abs(flatlog_wall_clock_offset_seconds) > 5

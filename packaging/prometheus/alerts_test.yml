@@ -425,7 +425,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: flatlog, instance: a, state: diverged, severity: critical}
             exp_annotations:
-              summary: A node's results differ from the others', and it answers no client.
+              summary: A node's results or state differ from the others'.
               description: Stop any upgrade, and see "Diverged results" in the runbook.
   - interval: 15s
     input_series:
