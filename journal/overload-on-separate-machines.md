@@ -88,3 +88,8 @@ One run per row, so only large differences count. The first seven rows are from 
 - **Sessions move to TCP in the overload,** for a backlog or after nine timeouts: one gateway reset 812 channels in 25 s. TCP takes more packets and hides losses from the limit. Forbidding both moves gave the last row above. It was not kept, because bulk sessions and blocked
   UDP need them, and a rule that tells those from a queue was not built.
 - **Even then p99 was 0.7 to 0.9 s,** of which the commit was 0.2. Each session detects the queue alone, from about 100 requests/s, and the first refusals came 0.6 s after the surge in the one onset that was traced.
+
+## After the rework
+
+The overload control was then rebuilt (a31dd225 and later), and a slow relay is now replaced (16760634). The question for one more cluster of the same size: did either make this
+overload worse than with 0.4.0, or than above, in the p99 of `ok`, the worst second, the refusals at the sustained rate, elections, route changes or verification?
