@@ -12,6 +12,7 @@ The question: with separate gateways (2,000 sessions, the peak's mix, TLS and du
 The smallest cluster that answers it is that of the earlier runs: five voters with 8 cores, and four gateway machines with 4, since two saturated.
 
 **Answer: no, no and yes.** The median wait fell to about a fifth and the goodput rose by a sixth, but p99 is still 0.6 to 4.7 s, and single seconds commit 63 to 79%.
+[After the rework](#after-the-rework) of the overload control, on another cluster, the answer is the same, with 0.9 to 3.4 s and 34 to 88%.
 
 ## Method
 
@@ -93,3 +94,29 @@ One run per row, so only large differences count. The first seven rows are from 
 
 The overload control was then rebuilt (a31dd225 and later), and a slow relay is now replaced (16760634). The question for one more cluster of the same size: did either make this
 overload worse than with 0.4.0, or than above, in the p99 of `ok`, the worst second, the refusals at the sustained rate, elections, route changes or verification?
+
+**Answer: not in the overload's p99, refusals at the sustained rate, elections or verification, and routes change less than with 0.4.0. The worst second is lower than above in two of three runs, as is that of 0.4.0 on this cluster.**
+The version before the rework was not run here, so these runs cannot tell its effect from that of the machines.
+
+The method is the same, with 60 s of overload for both versions, each with its own `flatlog bench`. 0.5.0 is bbddef08. Each run had a new cluster with `segment_count = 32`, `max_accounts = 2000000` and `max_holds = 4000000`.
+The leader's machine decides much of the result, so the runs of a pair had the same leader: replica 1, 5 and 1, by a transfer where needed. The hypervisor took 0.5 to 1.1 of its cores on average.
+The probe answered 71,000 of 150,000/s, at a p99 of 2.8 to 4.5 s. All six runs verified on five replicas, and none had an election.
+
+| Version | Sustained: p50; p99; refused | Overload: `ok` per second | p50 | p99 | Over the sustained p99 | Worst second, of 150,000 | Seconds below 80% | Refused in the next 10 s | Route changes |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.5.0 | 34 to 40; 95 to 142; none | 184,000 | 69 to 85 | 948 to 3,339 | 9 to 35 times | 47% | 6 | 0.004% | 53 |
+| 0.4.0 | 12 to 15; 46 to 92; none | 188,000 | 190 to 233 | 2,181 to 4,010 | 24 to 86 | 42% | 7 | 0.1% | 215 |
+| 0.5.0 | 40 to 43; 91 to 451; 0.04% | **137,000** | 93 to 103 | 1,602 to 3,423 | 6 to 38 | **34%** | **20** | 3.5% | 72 |
+| 0.4.0 | 30 to 34; 73 to 304; 0.02% | 153,000 | 388 to 480 | 3,238 to 4,631 | 14 to 64 | 46% | 11 | 18% | 226 |
+| 0.5.0 | 22 to 25; 71 to 107; none | 192,000 | 72 to 81 | 906 to 1,921 | 9 to 25 | 88% | 0 | 0.2% | 62 |
+| 0.4.0 | 23 to 25; 74 to 147; none | 180,000 | 369 to 487 | 2,634 to 4,060 | 19 to 40 | 71% | 1 | 5.3% | 233 |
+
+The seconds are the 57 to 59 in which all four gateways offered the overload. A first attempt at the second row sent no load, because one machine took 90 s to format its log; the run followed on that log, and a follower fell behind in it.
+
+- **After the overload, refusals fell below 1%** within 2 s in all three runs. With 0.4.0 that took 1 s, over 10 s and 3 s.
+- **In the second pair, 0.5.0 answered 11% fewer requests than 0.4.0,** and fewer than the sustained rate. Its median at the sustained rate was also higher in two pairs, although the first run ended at 13 to 28 ms. Neither cause was found.
+- **Routes still change.** No metric counts that, so `ss` sampled the leader's bytes to each follower every 200 ms. A follower counts as direct if it gets over a quarter of the largest amount, and the table counts the changes of that set in 80 s.
+  This misses shorter changes and includes catch-up traffic. The pair of direct followers changed 30 to 33 times, against 75 to 86 with 0.4.0. The samples do not show which changes were trials for a slow relay.
+- **Sessions still move to TCP:** 16,000 to 28,000 requests/s on average and up to 109,000, against 75,000 to 104,000 on average with 0.4.0.
+- **0.5 to 1.9% of the overload's refusals were `not_leader`,** with the reason `queue_full`, although the leader never changed and sent no such reply. 0.4.0 had none. They come in bursts at one gateway, and a run before the rework had them too.
+  The library [gives its own refusals that status](bugs/overload/refusal-hides-missing-leader.md) once it has lost its leader, so a watch connection probably times out behind the saturated link. That was not traced, and is not fixed.
