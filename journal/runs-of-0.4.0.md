@@ -124,3 +124,13 @@ The runs had 300,000 accounts and lasted 3 s. All committed the 300,000 requests
 | 2,500 | One, with 2.3 s stolen | Yes | 303 | 1,884 | 7,832 |
 
 The bridge and the rate limiter run on the sending threads, which a network card would spare.
+
+## Disk, in an earlier build of 0.5.0
+
+Three alternating runs of `peak.toml` for 6 s, while the sessions' limits had replaced the leader's overload control. The difference did not recur in three pairs after that control had returned; no cause is known.
+
+| Client latency: median (range) | 0.5.0 | 0.4.0 |
+|---|---|---|
+| p50 | 639 (602 to 643) | 586 (561 to 598) |
+| p99 | 1,507 (1,180 to 1,884) | 1,319 (1,212 to 1,630) |
+| p99.99 | 9,372 (9,175 to 9,568) | 3,637 (3,228 to 8,520) |

@@ -83,6 +83,8 @@ The tables above lacked these findings:
 These known issues of lost data, wrong answers and access have no expected failure: a group's first commit during a partition of the event servers (a proxy cannot cut them off, since their addresses must match);
 a killed event server without an archive; events of a diverged build; a consumer with the archiver's certificate; certificates of 0.3.0; and a learner's leaked key.
 
+`Mutation.count_unverified_acknowledgements` now also accepts its symptom in any of five failing seeds. A model that did not make the change judged it as strict: a seed must still show the lost commit.
+
 ## A race that two cores showed
 
 `test_read_returns_the_commands_of_all_frames_that_have_arrived` failed in the first run of all tests on two cores: its read returned before the subscription's thread had received the second frame.
