@@ -1,5 +1,6 @@
 // What the library does when a request cannot be served.
 #include "client_fixture.h"
+#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -15,6 +16,21 @@ TEST_F(RefusalTest, RefusedKeepAliveIsRepeatedBeforeTheSessionExpires) {
   }
   collect_completions(log_.session_timeout_ns * 3 / 4);
   EXPECT_THAT(get_replica(1).get_requests(RequestType::kKeepAlive), testing::SizeIs(kRefusalCount + 1));
+}
+
+// A saturated link can drop the notices of the leader's watch connection while its replies arrive.
+TEST_F(RefusalTest, KnownIssueFullPoolBesideASilentWatchConnectionIsBusy) {
+  create_loop({.max_requests = 1, .payload_pool_bytes = kMaxCommandBytes});
+  open_ready_session();
+  for (int count = 0; count < 3; ++count) get_replica(1).script_reply(RequestType::kWatchLeader, {});
+  bool is_always_busy = true;
+  for (int count = 0; count < 300; ++count) {
+    const bool is_accepted = loop_->submit_command(session_, {}).is_accepted();
+    ASSERT_TRUE(is_accepted || count > 0);
+    is_always_busy &= loop_->submit_command(session_, {}).status == Status::kBusy;
+    collect_completions(10 * kMillisecond);
+  }
+  check_known_issue(is_always_busy, "a full pool is reported as not_leader while the leader answers commands");
 }
 
 TEST_F(RefusalTest, FullPoolWithoutALeaderIsNotLeader) {
