@@ -207,7 +207,10 @@ void compare_checksums(AdminSession& session) {
   session.print_result({{"index", first.state_checksum_index}, {"equal", is_equal}, {"replicas", checksums}}, text);
   if (!is_equal)
     throw_error(
-        "the state checksums differ; stop the nodes of the minority, keep their data for analysis, and rebuild them");
+        "the state checksums differ. Rebuild no node while `flatlog status` warns that no majority tells which state "
+        "is "
+        "right, since a majority may be copies of one state. Otherwise stop the nodes of the minority, keep their data "
+        "for analysis, and rebuild them");
 }
 
 void add_fault_subcommand(CLI::App& admin) {
