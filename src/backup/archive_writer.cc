@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <numeric>
+
 #include "archive/archive_reader.h"
 #include "base/logging.h"
 #include "os/private_directory.h"
@@ -11,20 +13,46 @@
 namespace flatlog {
 namespace {
 
-Index find_missing_snapshot_index(const std::filesystem::path& directory, std::span<const ArchiveFileName> names) {
+// Returns zeros if the header is unreadable. Damage to a final file must not also cost the entries that are still to be
+// archived.
+EntryId read_base_id(const ArchiveFileName& name) {
+  try {
+    return ArchiveFile(name, ArchiveFile::Access::kRead).get_header().base_id;
+  } catch (const Error& error) {
+    log_message(LogLevel::kWarning, "{}", error.what());
+    return {};
+  }
+}
+
+// Returns the number of `names` before a file that continues `term`, or of all. A binary search, because a term can
+// last for months. The result is the lowest such number unless it meets a gap or an unreadable header.
+std::size_t count_files_before_continuation(std::span<const ArchiveFileName> names, Term term) {
+  std::size_t end_index = names.size();
+  for (std::size_t begin_index = 0; begin_index < end_index;) {
+    const std::size_t middle_index = std::midpoint(begin_index, end_index);
+    if (read_base_id(names[middle_index]).term == term) {
+      end_index = middle_index;
+    } else {
+      begin_index = middle_index + 1;
+    }
+  }
+  return end_index;
+}
+
+Index find_missing_snapshot_index(const std::filesystem::path& directory, std::span<const ArchiveFileName> names,
+                                  std::span<const ArchiveFileName> gap_names) {
   const std::vector<ArchiveFileName> snapshots = list_archive_files(directory, ArchiveFileType::kSnapshot);
   const std::vector<ArchiveFileName> pending = list_archive_files(directory, ArchiveFileType::kPendingSnapshot);
   const Index snapshot_index = snapshots.empty() ? 0 : snapshots.back().base_index;
   Index index = pending.empty() ? 0 : pending.back().base_index;
-  // Releases before 0.3 recorded it only in the first file after the gap.
-  for (const ArchiveFileName& name : names) {
-    if (name.base_index <= std::max(index, snapshot_index)) continue;
-    try {
-      if (is_index_only(ArchiveFile(name, ArchiveFile::Access::kRead).get_header().base_id)) index = name.base_index;
-    } catch (const Error& error) {
-      // Damage to a final file must not also cost the entries that are still to be archived.
-      log_message(LogLevel::kWarning, "{}", error.what());
-    }
+  // If the .pending file or the snapshot was deleted, the oldest file or the first one after a gap still shows the need.
+  const auto check_file = [&](const ArchiveFileName& name) {
+    if (name.base_index > std::max(index, snapshot_index) && is_index_only(read_base_id(name))) index = name.base_index;
+  };
+  check_file(names.front());
+  for (const ArchiveFileName& gap_name : gap_names) {
+    const auto name = std::ranges::upper_bound(names, gap_name.base_index, {}, &ArchiveFileName::base_index);
+    if (name != names.end()) check_file(*name);
   }
   return index > snapshot_index ? index : 0;
 }
@@ -118,12 +146,15 @@ ArchiveWriter::ArchiveWriter(const std::filesystem::path& directory, const Archi
   sync_directory_entries(directory);
   if (names.size() > 1 && synced_size_bytes == 0) complete_rollover(names[names.size() - 2]);
   sync_entries();
-  missing_snapshot_index_ = find_missing_snapshot_index(directory, names);
+  missing_snapshot_index_ = find_missing_snapshot_index(directory, names, gap_names_);
 }
 
 TermStart ArchiveWriter::read_last_term_start() const {
+  if (last_id_.term == 0) return {};
   std::vector<ArchiveFileName> names = list_archive_files(directory_, ArchiveFileType::kEntries);
   for (; !names.empty(); names.pop_back()) {
+    names.resize(count_files_before_continuation(names, last_id_.term));
+    if (names.empty()) break;
     try {
       ArchiveFile file(names.back(), ArchiveFile::Access::kRead);
       EntryId previous = file.get_header().base_id;

@@ -13,9 +13,5 @@ overloaded host, had none. The two earlier sightings remain untraced.
 
 **The order of deletions in `NewClusterDirectory::discard_files`.** It now deletes `cluster.toml` and the data first, and saves the intent again. The directory has no other file when the intent is deleted. This is from reading.
 
-**An archiver opens every file at its start.** This is real. With 15,000 files, which is about a day of the card peak, the start took 0.5 s, and 2.2 s without the page cache, on a loaded machine.
-A binary search would bound `read_last_term_start`, but `find_missing_snapshot_index` must read each header: releases before 0.3 recorded a pending snapshot only there, and no file shows that the search has been done.
-A fix needs such a file, or a search beside the appends. Neither was attempted. `ArchiveTest.KnownIssueStartOpensEveryFile` shows it.
-
 **The fifth replaying subscriber rereads a batch for each frame.** `LogReaderTest.ContinuesInsideAndAfterABatchWhenItsCacheWasReleased` shows the repeated reads. They are the documented price of a bounded cache.
 By the defaults, a batch of 16 MiB, which only a stall or a bulk load writes, would be read 128 times. That was not measured.

@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <bit>
 #include <csignal>
 #include <fstream>
 
@@ -627,12 +628,53 @@ TEST_F(ArchiveTest, FullFileOfAnIdleArchiverHasASuccessor) {
 }
 
 // Only a writer that opens a file warns of its damage.
-TEST_F(ArchiveTest, KnownIssueStartOpensEveryFile) {
-  write_archive(directory, 10 * kEntriesPerFile);
-  corrupt_two_header_bytes(get_file_path(kEntriesPerFile + 1));
-  testing::internal::CaptureStderr();
-  std::ignore = open_writer(directory).read_last_term_start();
-  check_known_issue(testing::internal::GetCapturedStderr().empty(), "the start takes longer with each file");
+TEST_F(ArchiveTest, StartOpensALogarithmicNumberOfFiles) {
+  constexpr Index kFileCount = 16;
+  const EntryId first_id = write_archive(directory, 1);
+  write_archive(directory, kFileCount * kEntriesPerFile);
+  std::size_t opened_count = 0;
+  for (Index file_index = 1; file_index + 1 < kFileCount; ++file_index) {
+    const fs::path path = get_file_path((file_index * kEntriesPerFile) + 1);
+    corrupt_two_header_bytes(path);
+    testing::internal::CaptureStderr();
+    const TermStart start = open_writer(directory).read_last_term_start();
+    if (!testing::internal::GetCapturedStderr().empty()) ++opened_count;
+    EXPECT_EQ(start.id, first_id) << "file_index=" << file_index;
+    corrupt_two_header_bytes(path);  // Restores them.
+  }
+  EXPECT_LE(opened_count, std::bit_width(kFileCount));
+}
+
+TEST_F(ArchiveTest, StartOfTheLastTermIsFoundAtAndBetweenFileBoundaries) {
+  ArchiveWriter writer = open_writer(directory);
+  Term term = 0;
+  for (const std::size_t entry_count : {9, 1, 1, 19, 45, 3, 32}) {
+    ++term;
+    EntryId start_id;
+    for (std::size_t count = 0; count < entry_count; ++count) {
+      ByteVector entry = encode_entry({.sequence = 1, .type = EntryType::kCommand}, ByteVector(8), writer.get_last_id());
+      auto header = load_struct<EntryHeader>(entry);
+      header.term = term;
+      header.checksum = compute_entry_checksum(header, writer.get_last_id().checksum);
+      store_struct(entry, header);
+      writer.append_entries(entry);
+      if (count == 0) start_id = writer.get_last_id();
+    }
+    writer.sync_entries();
+    const TermStart start = writer.read_last_term_start();
+    EXPECT_EQ(start.id, start_id);
+    EXPECT_EQ(start.max_previous_term, term - 1);
+  }
+}
+
+TEST_F(ArchiveTest, MissingSnapshotIsRememberedWithoutThePendingFile) {
+  write_archive(directory, 5);
+  write_entries_after_gap(directory, write_archive(other_directory, 50), 65);
+  ASSERT_TRUE(fs::remove(list_archive_files(directory, ArchiveFileType::kPendingSnapshot).at(0).path));
+  EXPECT_EQ(open_writer(directory).get_missing_snapshot_index(), 50);
+  ASSERT_TRUE(fs::remove(list_archive_files(directory, ArchiveFileType::kGap).at(0).path));
+  ASSERT_TRUE(fs::remove(get_file_path(1)));
+  EXPECT_EQ(open_writer(directory).get_missing_snapshot_index(), 50);
 }
 
 TEST_F(ArchiveTest, KilledBackupOfVersion02IsRecognizedByItsName) {
