@@ -45,7 +45,8 @@ Index find_missing_snapshot_index(const std::filesystem::path& directory, std::s
   const std::vector<ArchiveFileName> pending = list_archive_files(directory, ArchiveFileType::kPendingSnapshot);
   const Index snapshot_index = snapshots.empty() ? 0 : snapshots.back().base_index;
   Index index = pending.empty() ? 0 : pending.back().base_index;
-  // If the .pending file or the snapshot was deleted, the oldest file or the first one after a gap still shows the need.
+  // If the .pending file or the snapshot was deleted, the oldest file or the first one after a gap still shows the
+  // need.
   const auto check_file = [&](const ArchiveFileName& name) {
     if (name.base_index > std::max(index, snapshot_index) && is_index_only(read_base_id(name))) index = name.base_index;
   };

@@ -652,7 +652,8 @@ TEST_F(ArchiveTest, StartOfTheLastTermIsFoundAtAndBetweenFileBoundaries) {
     ++term;
     EntryId start_id;
     for (std::size_t count = 0; count < entry_count; ++count) {
-      ByteVector entry = encode_entry({.sequence = 1, .type = EntryType::kCommand}, ByteVector(8), writer.get_last_id());
+      ByteVector entry =
+          encode_entry({.sequence = 1, .type = EntryType::kCommand}, ByteVector(8), writer.get_last_id());
       auto header = load_struct<EntryHeader>(entry);
       header.term = term;
       header.checksum = compute_entry_checksum(header, writer.get_last_id().checksum);
