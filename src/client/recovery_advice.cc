@@ -113,7 +113,8 @@ std::string advise_on_recovery(std::span<const NodeStatus> nodes) {
   }
   std::set<ReplicaId> moved_ids;
   for (const PeerStatus& peer : reference.peers) {
-    if ((peer.flags & PeerStatus::kMovedFlag) != 0) moved_ids.insert(peer.id);
+    // The flag follows from the peer's last header, which is empty if the replica has never heard it.
+    if ((peer.flags & PeerStatus::kMovedFlag) != 0 && peer.is_answering != 0) moved_ids.insert(peer.id);
   }
   if (!moved_ids.empty() && (reason == WaitReason::kMovedReplica || reason == WaitReason::kReturnedReplica)) {
     advice += fmt::format(". Replicas on another host or directory: {}", fmt::join(moved_ids, ", "));

@@ -1,4 +1,7 @@
 // For each rule of the recovery quorum, a history that loses commands without it.
+#include <gmock/gmock.h>
+
+#include "client/recovery_advice.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace flatlog {
@@ -146,6 +149,16 @@ TEST_F(RecoveryRuleScenario, MovedReplicaCompletesNoBareMajority) {
     ASSERT_TRUE(send_request(id, RequestType::kAllowMovedReplicas, view_bytes(request)).is_ok());
   wait_for_leader();
   commit_commands(1);
+}
+
+TEST_F(RecoveryRuleScenario, AdviceNamesNoAbsentVoterAsMoved) {
+  start_voters(5);
+  crash_nodes({1, 2, 3, 4, 5});
+  start_nodes({1, 3});
+  move_with_disk(2);
+  expect_no_service();
+  EXPECT_THAT(advise_on_recovery(get_cluster().create_admin_client().get_statuses(kSecond)),
+              testing::EndsWith("Replicas on another host or directory: 2"));
 }
 
 TEST_F(RecoveryRuleScenario, RefusedMoveCompletesWithTheAbsentVoterAndSurvivesAReturn) {
