@@ -234,7 +234,7 @@ void add_archive_metrics(MetricsWriter& writer, const StatusDetails& details) {
   writer.add_gauge("archive_report_age_seconds", convert_to_seconds(archive.report_age_ns),
                    "Time since an archiver's last report, or since startup.");
   writer.add_gauge("archive_report_known", details.lacks_archive_report_time == 0,
-                   "0 while archive_report_age_seconds counts from startup.");
+                   "0 while archive_report_age_seconds counts from a start of the node.");
   if (archive.next_index == 0) return;
   writer.add_gauge("archive_index", archive.next_index - 1, "The last entry that an archiver has synced.");
   writer.add_gauge("archive_gap_index", details.archive_gap_index,

@@ -60,11 +60,13 @@ class ArchiveMonitor {
   // neither a gap nor an archiver that has stopped.
   void save_report(Nanoseconds now_ns) {
     const Report report = published_report_.load();
-    if (report.has_time == 0 || storage_.is_read_only()) return;
+    if (storage_.is_read_only()) return;
     const ArchiveReport current{report.status.next_index, report.gap_index};
     const ArchiveReport saved = saved_report_.value_or(storage_.get_recovered_archive_report());
     const Nanoseconds age_ns = now_ns - report.time_ns;
-    const Index silent_index = age_ns >= kSilenceNs ? current.next_index : 0;
+    const Index silent_index = age_ns < kSilenceNs    ? 0
+                               : report.has_time != 0 ? current.next_index
+                                                      : kUnknownReportIndex;
     const bool has_silence_changed =
         silent_index != silent_index_.value_or(storage_.get_recovered_archive_silence().next_index);
     const bool is_urgent = has_silence_changed || saved.next_index == 0 || current.gap_index != saved.gap_index;
@@ -100,12 +102,14 @@ class ArchiveMonitor {
   static constexpr Nanoseconds kGapRetentionNs = 3 * kSecond;
   static constexpr Nanoseconds kSaveIntervalNs = 600 * kSecond;  // Each save syncs on the log's disk.
   static constexpr Nanoseconds kSilenceNs = 10 * kSecond;        // After it, a report is probably the archiver's last.
+  // The next_index of an ArchiveSilence whose time is a process's start, since the last report's is unknown.
+  static constexpr Index kUnknownReportIndex = kMaxIndex;
 
   struct Report {
     ArchiveStatus status;
     Nanoseconds time_ns = 0;
     Index gap_index = 0;
-    std::uint64_t has_time = 0;  // If it is 0, time_ns is the start of the process.
+    std::uint64_t has_time = 0;  // If it is 0, time_ns is the start of this or an earlier process.
   };
 
   // Unless it was the last before a silence, its time is unknown and its index may be outdated, so it has no lag.
@@ -113,8 +117,10 @@ class ArchiveMonitor {
     const ArchiveReport recovered = storage_.get_recovered_archive_report();
     const ArchiveSilence silence = storage_.get_recovered_archive_silence();
     Report report{{.next_index = recovered.next_index}, report_.time_ns, recovered.gap_index};
-    if (silence.next_index != 0 && silence.next_index == recovered.next_index) {
+    const bool is_last_report = silence.next_index != 0 && silence.next_index == recovered.next_index;
+    if (is_last_report || silence.next_index == kUnknownReportIndex)
       report.time_ns = now_ns - std::max(clock_.get_wall_ns() - silence.wall_time_ns, kSilenceNs);
+    if (is_last_report) {
       report.has_time = 1;
       report_ = report;
     }

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "stream_cluster.h"
-#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -36,16 +35,21 @@ class ArchiveMonitorTest : public ::testing::Test, public StreamCluster {
   }
 };
 
-TEST_F(ArchiveMonitorTest, KnownIssueSecondRestartKeepsTheSilenceSinceTheFirst) {
+TEST_F(ArchiveMonitorTest, SecondRestartKeepsTheSilenceSinceTheFirst) {
   commit_entries(10);
   nodes[3]->storage.archive_report.next_index = 9;  // Saved by a process that stopped before it noticed the silence.
   ArchiveMonitor monitor(nodes[3]->view);
   monitor.update_lag(clock.get_monotonic_ns(), /*is_current=*/true);
   scheduler.sleep_for(40 * kSecond);
   monitor.save_report(clock.get_monotonic_ns());
-  const ArchiveStatus archive = get_details_after_restart(3).archive;
-  EXPECT_EQ(archive.next_index, 9);
-  check_known_issue(archive.report_age_ns >= 40 * kSecond, "each restart resets the age of the last report");
+  const StatusDetails details = get_details_after_restart(3);
+  EXPECT_EQ(details.archive.next_index, 9);
+  EXPECT_EQ(details.archive.report_age_ns / kSecond, 40);
+  EXPECT_EQ(details.lacks_archive_report_time, 1);
+  EXPECT_FALSE(details.archive.has_lag());
+  monitor.record_report({.first_index = 9, .last_index = kMaxIndex}, /*commit_index=*/10, clock.get_monotonic_ns());
+  monitor.save_report(clock.get_monotonic_ns());
+  EXPECT_EQ(get_details_after_restart(3).archive.report_age_ns, 0);
 }
 
 TEST_F(ArchiveMonitorTest, RestartKeepsTheAgeAndTheLagOfASilentArchiverOnly) {
