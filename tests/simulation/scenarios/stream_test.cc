@@ -181,6 +181,26 @@ TEST_F(StreamScenario, UpgradedObserverWithoutASourceServesTheEntriesOfItsLastRu
   start_nodes({1, 2, 3});
 }
 
+// See journal/bugs/events/slow-link-event-server-stays-ready.md.
+TEST_F(StreamScenario, KnownIssueSourceAgeOfAnObserverOmitsTheQueueOfItsLink) {
+  start_cluster({.replica_count = 3, .observer_count = 1});
+  converge_cluster();
+  const auto set_delay = [&](Nanoseconds delay_ns) {
+    for (const ReplicaId id : {1, 2, 3}) get_network().set_link_delay(id, 4, delay_ns);
+  };
+  for (Nanoseconds delay_ns = 0; delay_ns <= 3 * kSecond; delay_ns += 20 * kMillisecond) {
+    set_delay(delay_ns);
+    advance_time(50 * kMillisecond);
+  }
+  commit_commands(1);
+  const Index commit_index = get_history().get_commit_index();
+  advance_time(2 * kSecond);
+  ASSERT_LT(get_status(4).commit_index, commit_index);
+  const Nanoseconds source_age_ns = get_node(4).get_details().source_age_ns;
+  set_delay(0);
+  check_known_issue(source_age_ns >= 2 * kSecond, "source_age_ns is below the 2 s for which a commit is missing");
+}
+
 // The last run of the earlier version wrote no batch. See journal/bugs/streams/upgraded-observer-hides-last-entries.md.
 TEST_F(StreamScenario, KnownIssueUpgradedObserverWithoutASourceWithholdsItsLastEntries) {
   start_cluster({.replica_count = 3, .observer_count = 1});

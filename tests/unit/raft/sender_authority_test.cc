@@ -1,6 +1,7 @@
 // What a node that is no voter can do with the peer channel.
 #include "raft/sender_authority.h"
 
+#include "../../support/known_issue.h"
 #include "raft_fixture.h"
 
 namespace flatlog {
@@ -105,6 +106,19 @@ TEST_F(SenderAuthorityTest, LearnerCertificateDeposesALeaderOnlyAfterAMinute) {
   }
   deliver_frame(kLearnerId, view_bytes(response));
   EXPECT_EQ(get_term(), response.header.term);
+}
+
+// See journal/bugs/security/learner-causes-elections.md.
+TEST_F(SenderAuthorityTest, KnownIssueLearnerCertificateCausesAnElection) {
+  get_certificate(kLearnerId) = SenderCertificate::kLearner;
+  start_serving_leader({.learner_count = 1});
+  AppendResponse response = make_acknowledgement(kLearnerId);
+  response.header.term = get_term() + 5;
+  deliver_frame(kLearnerId, view_bytes(response));
+  advance_time(61 * kSecond, [&] { acknowledge_log({2, 3}); });
+  ASSERT_EQ(get_role(), Role::kLeader);
+  deliver_frame(kLearnerId, view_bytes(response));
+  check_known_issue(get_role() == Role::kLeader, "two frames with a learner's certificate depose the leader");
 }
 
 TEST_F(SenderAuthorityTest, RingOfALearnerLimitsCommandsOnlyWithAVoterCertificate) {

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "support/io_test_support.h"
+#include "support/known_issue.h"
 #include "tls/openssl.h"
 
 namespace flatlog {
@@ -58,19 +59,33 @@ TEST_F(CertificatesTest, NewGatewayGetsTheLeastRoleAndARenewalKeepsItsRoles) {
               ElementsAre("client", "authorizer", "clearing", "account_admin"));
 }
 
-std::uint8_t get_withheld_roles(const std::vector<std::string>& roles) {
+CertificateSubject make_subject(const std::vector<std::string>& roles) {
   const OpensslPointer<X509, X509_free> certificate(X509_new());
   for (const std::string& role : roles) {
     X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate.get()), NID_organizationalUnitName, MBSTRING_UTF8,
                                get_octets(role), -1, -1, 0);
   }
-  return CertificateSubject(*certificate).get_withheld_roles();
+  return CertificateSubject(*certificate);
+}
+
+std::uint8_t get_withheld_roles(const std::vector<std::string>& roles) {
+  return make_subject(roles).get_withheld_roles();
 }
 
 TEST(CertificateSubjectTest, OnlyAClientWithoutCommandRolesHasAll) {
   EXPECT_EQ(get_withheld_roles({"client"}), 0);
   EXPECT_EQ(get_withheld_roles({"client", "authorizer"}), 0b110);
   EXPECT_EQ(get_withheld_roles({"admin"}), 0b111) << "the admin channel also accepts commands";
+}
+
+// Version 0.3.0 wrote only the role `client` for each gateway, and only `peer` for each replica.
+TEST(CertificateSubjectTest, KnownIssueGatewayOfVersion03HasAllRoles) {
+  check_known_issue(get_withheld_roles({"client"}) != 0, "a gateway's certificate of 0.3.0 has every command role");
+}
+
+TEST(CertificateSubjectTest, KnownIssueLearnerOfVersion03HasAVotersRights) {
+  ASSERT_TRUE(make_subject({"peer", "learner"}).is_learner());
+  check_known_issue(make_subject({"peer"}).is_learner(), "a learner's certificate of 0.3.0 counts as a voter's");
 }
 
 }  // namespace
