@@ -49,7 +49,7 @@ class AdminSession {
 
   // Throws Error, naming `event`, after the timeout.
   NodeStatuses wait_until(std::string_view event, const std::function<bool(const NodeStatuses&)>& is_done) {
-    NodeStatuses nodes = connection_.wait_for_statuses(arguments_.get_timeout_ns(), is_done);
+    NodeStatuses nodes = connection_.wait_for_statuses(operator_.get_remaining_ns(), is_done);
     if (!is_done(nodes)) operator_.throw_timeout(event);
     return nodes;
   }

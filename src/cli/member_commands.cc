@@ -1,6 +1,7 @@
 #include "cli/member_commands.h"
 
 #include "cli/admin_session.h"
+#include "operations/maintenance.h"
 
 namespace flatlog {
 namespace {
@@ -10,11 +11,13 @@ void transfer_leadership(AdminSession& session, ReplicaId target_id) {
   session.print_result({{"leader_id", leader_id}}, fmt::format("Replica {} is the leader.", leader_id));
 }
 
+void print_change(AdminSession& session, ReplicaId id, Index index, std::string_view outcome) {
+  session.print_result({{"replica", id}, {"index", index}}, fmt::format("Replica {} is {}.", id, outcome));
+}
+
 void change_membership(AdminSession& session, RequestType type, const MemberRequest& request,
                        std::string_view outcome) {
-  const Index index = session.send_to_leader(type, request).index;
-  session.print_result({{"replica", request.id}, {"index", index}},
-                       fmt::format("Replica {} is {}.", request.id, outcome));
+  print_change(session, request.id, session.send_to_leader(type, request).index, outcome);
 }
 
 void add_learner(AdminSession& session, ReplicaId id) {
@@ -30,7 +33,7 @@ void add_learner(AdminSession& session, ReplicaId id) {
 
 void promote_learner(AdminSession& session, ReplicaId id) {
   // The voters that commit the probe are, with the learner, a majority of the new membership.
-  session.get_operator().probe_disks([id](ReplicaId each) { return each == id; });
+  session.get_operator().probe_disks([id](const ClusterView& /*view*/, ReplicaId each) { return each == id; });
   change_membership(session, RequestType::kPromoteLearner, {id}, "a voter");
 }
 
@@ -41,8 +44,8 @@ void remove_member(AdminSession& session, ReplicaId id) {
       std::ranges::none_of(session.poll_statuses(session.get_timeout_ns(), find_serving_leader), lists_member)) {
     throw_error("node {} is an observer, not a member; to remove it, stop it and delete its [[observer]] table", id);
   }
-  session.get_operator().probe_disks([id](ReplicaId each) { return each != id; });
-  change_membership(session, RequestType::kRemoveMember, {id}, "removed; stop it and delete its data directory");
+  print_change(session, id, flatlog::remove_member(session.get_operator(), id),
+               "removed; stop it and delete its data directory");
 }
 
 void freeze_membership(AdminSession& session) {

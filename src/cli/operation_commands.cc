@@ -102,12 +102,20 @@ void run_switch_site(AdminSession& session, const OperationArguments& arguments)
                                    fmt::join(view.list_voters(), ", "), view.get_leader().id));
 }
 
-void save_revocation(const Config& config, const CertificateStamp& revocation, Index index) {
+// A copy of the file replaces that of another operator, so it needs the revocations of all.
+void save_revocations(const Config& config, const CertificateStamp& revocation, const RevocationResult& result) {
   const std::filesystem::path& tls_directory = config.tls.directory;
+  if (!result.revocations) {
+    log_message(LogLevel::kWarning,
+                "the leader has not reported its revocations, so {} lacks those of other operators. Before copying "
+                "it, repeat this command with a leader of version 0.5",
+                get_revocation_path(tls_directory).native());
+  }
   try {
     const FileDescriptor directory(open(tls_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     if (flock(directory.get(), LOCK_EX) != 0) throw_system_error("cannot lock {}", tls_directory.native());
-    RevocationFile(get_revocation_path(tls_directory), config.cluster_id).add_revocations({&revocation, 1}, index);
+    RevocationFile(get_revocation_path(tls_directory), config.cluster_id)
+        .add_revocations(result.revocations.value_or(std::vector{revocation}), result.index);
   } catch (const Error& error) {
     log_message(LogLevel::kWarning, "the revocation is committed, but tls_directory lacks it: {}", error.what());
   }
@@ -123,7 +131,7 @@ void run_revoke(AdminSession& session, const OperationArguments& arguments) {
   if (arguments.keeps_current) --revocation.start_time_s;
   const RevocationResult result = revoke_certificates(
       session.get_operator(), revocation, read_certificate_stamp(get_path(session.get_certificate_name()), cluster_id));
-  save_revocation(session.get_config(), revocation, result.index);
+  save_revocations(session.get_config(), revocation, result);
   if (!result.pending_ids.empty()) {
     log_message(LogLevel::kWarning, "nodes {} are unreachable or behind, and enforce this only after they catch up",
                 fmt::join(result.pending_ids, ", "));

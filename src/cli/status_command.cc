@@ -221,7 +221,11 @@ void run_status(const StatusArguments& arguments) {
   const ClusterView view = fetch_view(nodes);
   print_report(arguments, view);
   if (view.get_serving_leader_id() != 0 && view.get_leader_node().details) {
-    log_outdated_settings(arguments.request.config_path, list_outdated_settings(view, config, nullptr));
+    const std::optional<Config> leader_config =
+        fetch_leader_config(connection.get_client(), view, config, arguments.request.get_timeout_ns());
+    const std::vector<StateMachineType> types = get_built_in_types();
+    log_outdated_settings(arguments.request.config_path,
+                          list_outdated_settings(view, config, leader_config, find_state_machine_type(config, types)));
     for (const Member& member : list_unconfigured_members(view, config)) {
       log_message(LogLevel::kWarning, "{} has no table for member {}", arguments.request.config_path.string(),
                   member.id);

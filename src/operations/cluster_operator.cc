@@ -19,13 +19,18 @@ constexpr Nanoseconds kPollIntervalNs = 20 * kMillisecond;
 
 }  // namespace
 
+Nanoseconds ClusterOperator::get_remaining_ns() const {
+  return std::max(deadline_ns_ - clock_.get_monotonic_ns(), std::min(timeout_ns_, kMaxRoundTimeoutNs));
+}
+
 LeaderReply ClusterOperator::send_payload(RequestType type, Bytes payload) {
+  const Nanoseconds timeout_ns = get_remaining_ns();
   // After an election or a member's restart, the leader must first measure that member's apply delay.
   // Half of the timeout remains for the last attempt.
-  Nanoseconds max_elapsed_ns = std::min(config_.disk_stall_timeout_ns, timeout_ns_ / 2);
+  Nanoseconds max_elapsed_ns = std::min(config_.disk_stall_timeout_ns, timeout_ns / 2);
   const Nanoseconds start_ns = clock_.get_monotonic_ns();
   for (Nanoseconds elapsed_ns = 0;;) {
-    const LeaderReply reply = client_.send_to_leader(type, payload, timeout_ns_ - elapsed_ns);
+    const LeaderReply reply = client_.send_to_leader(type, payload, timeout_ns - elapsed_ns);
     if (reply.status == Status::kOk) {
       last_index_ = std::max(last_index_, reply.index);
       return reply;
@@ -34,7 +39,7 @@ LeaderReply ClusterOperator::send_payload(RequestType type, Bytes payload) {
     if (reply.reason != Reason::kReplicaNotCaughtUp && !is_learner_refused)
       throw RefusalError(reply.status, reply.reason);
     // A node that has just been given a new certificate has to load it and reconnect.
-    if (is_learner_refused) max_elapsed_ns = std::min(kCertificateReloadTimeoutNs, timeout_ns_ / 2);
+    if (is_learner_refused) max_elapsed_ns = std::min(kCertificateReloadTimeoutNs, timeout_ns / 2);
     clock_.sleep_for(config_.heartbeat_interval_ns);
     elapsed_ns = clock_.get_monotonic_ns() - start_ns;
     if (elapsed_ns > max_elapsed_ns) throw RefusalError(reply.status, reply.reason);
@@ -42,7 +47,7 @@ LeaderReply ClusterOperator::send_payload(RequestType type, Bytes payload) {
 }
 
 ReplicaId ClusterOperator::transfer_leadership(ReplicaId target_id) {
-  const Nanoseconds deadline_ns = clock_.get_monotonic_ns() + timeout_ns_;
+  const Nanoseconds deadline_ns = clock_.get_monotonic_ns() + get_remaining_ns();
   const ReplicaId previous_id = send_to_leader(RequestType::kTransferLeadership, MemberRequest{target_id}).leader_id;
   const auto has_new_leader = [&](const NodeStatuses& nodes) {
     const ReplicaId id = find_serving_leader(nodes);
@@ -107,21 +112,29 @@ ClusterView ClusterOperator::poll_views(const WaitCondition& find_obstacle, Nano
   }
 }
 
-void ClusterOperator::probe_disks(const std::function<bool(ReplicaId)>& is_selected) {
+Index ClusterOperator::probe_disks(const std::function<bool(const ClusterView&, ReplicaId)>& is_selected,
+                                   const std::function<std::size_t(const Membership&)>& get_required_count) {
   const Nanoseconds timeout_ns = std::min(kMaxRoundTimeoutNs, timeout_ns_ / 4);
   const NodeStatuses nodes = client_.wait_for_statuses(timeout_ns, kMinStragglerTimeoutNs, find_serving_leader);
   // The promotion of a voter is a no-op.
   const MemberRequest request{find_serving_leader(nodes)};
-  if (request.id == 0) return;
+  if (request.id == 0) return 0;
   const LeaderReply reply = client_.send_to_leader(RequestType::kPromoteLearner, view_bytes(request), timeout_ns);
-  if (reply.status != Status::kOk) return;
+  if (reply.status != Status::kOk) return 0;
   wait_for_view([&](const ClusterView& view) {
-    const auto& peers = view.get_leader().peers;
-    const auto* const peer = std::ranges::find_if(peers, [&](const PeerStatus& each) {
-      return (!is_selected || is_selected(each.id)) && is_working_member(each) && each.match_index < reply.index;
-    });
-    return peer == peers.end() ? "" : fmt::format("replica {} has not stored index {}", peer->id, reply.index);
+    std::string obstacle;
+    std::size_t stored_count = 0;
+    for (const PeerStatus& peer : view.get_leader().peers) {
+      if (!is_working_member(peer) || !is_selected(view, peer.id)) continue;
+      if (peer.match_index >= reply.index) {
+        ++stored_count;
+      } else if (obstacle.empty()) {
+        obstacle = fmt::format("replica {} has not stored index {}", peer.id, reply.index);
+      }
+    }
+    return get_required_count && stored_count >= get_required_count(view.get_membership()) ? "" : obstacle;
   });
+  return reply.index;
 }
 
 void ClusterOperator::run_steps(const std::function<bool(const ClusterView&)>& run_step) {

@@ -15,7 +15,7 @@ class ClusterOperator {
   // Returns why the operation must wait, or an empty string.
   using WaitCondition = std::function<std::string(const ClusterView&)>;
 
-  // Each request may take `timeout_ns`, and so may all calls of wait_for_view together. The references outlive it.
+  // All steps share `timeout_ns`. The references outlive it.
   ClusterOperator(const Config& config, AdminClient& client, Clock& clock, Nanoseconds timeout_ns)
       : config_(config),
         client_(client),
@@ -24,6 +24,9 @@ class ClusterOperator {
         deadline_ns_(clock.get_monotonic_ns() + timeout_ns) {}
 
   [[nodiscard]] const Config& get_config() const { return config_; }
+  AdminClient& get_client() { return client_; }
+  // Has a lower bound, so that a step that starts at the deadline can get an answer.
+  [[nodiscard]] Nanoseconds get_remaining_ns() const;
 
   // Throws RefusalError unless the reply is kOk.
   LeaderReply send_to_leader(RequestType type, const FixedLayout auto& payload) {
@@ -46,10 +49,11 @@ class ClusterOperator {
   ClusterView wait_for_view(const WaitCondition& find_obstacle = {});
   // The same, but already its first round has time for a distant node. A silent node therefore delays it.
   ClusterView wait_for_complete_view(const WaitCondition& find_obstacle = {});
-  // A stalled disk shows only while it has something to write. So this commits a no-op, and waits until each member,
-  // or each that `is_selected`, has stored it or no longer counts as working. It does nothing if the cluster cannot
-  // commit one soon.
-  void probe_disks(const std::function<bool(ReplicaId)>& is_selected = {});
+  // A stalled disk shows only while it has something to write. So this commits a no-op, and waits until each member
+  // that `is_selected` has stored it or no longer counts as working, or until `get_required_count` of them have stored
+  // it. Returns its index, or 0 if the cluster cannot commit one soon.
+  Index probe_disks(const std::function<bool(const ClusterView&, ReplicaId)>& is_selected,
+                    const std::function<std::size_t(const Membership&)>& get_required_count = {});
   // Repeats `run_step` with a new view until it returns true. A refusal because a replica lags ends only that step.
   void run_steps(const std::function<bool(const ClusterView&)>& run_step);
 

@@ -1,13 +1,21 @@
 #include "operations/config_differences.h"
 
+#include <set>
+
 #include "base/logging.h"
 #include "config/config_keys.h"
+#include "config/shared_keys.h"
 
 namespace flatlog {
+namespace {
 
-std::vector<OutdatedSetting> list_outdated_settings(const ClusterView& view, const Config& config,
-                                                    const StateMachineType* type,
-                                                    const std::optional<StateMachineSettings>& local_settings) {
+using OutdatedSettings = std::vector<OutdatedSetting>;
+
+// Compares what the leader's status has, and returns the keys that this covers.
+std::set<std::string> compare_reported_settings(const ClusterView& view, const Config& config,
+                                                const StateMachineType* type,
+                                                const std::optional<StateMachineSettings>& local_settings,
+                                                OutdatedSettings& outdated_settings) {
   const StateMachineType& names = type != nullptr ? *type : view.get_type(view.get_leader().id);
   StatusDetails details = view.get_leader_details();
   const std::vector<NamedSetting> cluster_settings = list_settings(view.get_leader(), details, &names);
@@ -18,33 +26,82 @@ std::vector<OutdatedSetting> list_outdated_settings(const ClusterView& view, con
                            config.election_timeout_ns};
   const std::vector<NamedSetting> file_settings = list_settings(view.get_leader(), details, &names);
 
-  std::vector<OutdatedSetting> outdated_settings;
+  std::set<std::string> keys;
   for (const NamedSetting& setting : cluster_settings) {
     const bool is_option = find_cluster_key(setting.key) == nullptr;
+    // An embedded state machine may report a parameter in another unit than its option has.
     if (is_option && std::ranges::count(names.capacity_names, setting.key) == 0 &&
-        std::ranges::count(names.parameter_names, setting.key) == 0) {
-      continue;  // No key of the file is known to set it.
+        (type == nullptr || std::ranges::count(names.parameter_names, setting.key) == 0)) {
+      continue;
     }
-    OutdatedSetting outdated{setting.key, std::nullopt, setting.configured_value, is_option && !setting.is_capacity};
-    if (setting.is_capacity) outdated.cluster_value = std::max(setting.configured_value, setting.effective_value);
+    keys.insert(setting.key);
+    const std::uint64_t cluster_value =
+        std::max(setting.configured_value, setting.is_capacity ? setting.effective_value : 0);
+    std::optional<std::uint64_t> file_value;
     if (!is_option || local_settings) {
       const auto file_setting = std::ranges::find(file_settings, setting.key, &NamedSetting::key);
-      outdated.file_value = file_setting != file_settings.end() ? file_setting->configured_value : 0;
+      file_value = file_setting != file_settings.end() ? file_setting->configured_value : 0;
     } else if (const auto option = config.state_machine_options.find(setting.key);
                option != config.state_machine_options.end() && option->second != 0) {
-      outdated.file_value = option->second;  // A type may derive a value from 0.
+      file_value = option->second;  // A type may derive a value from 0.
     }
-    const std::uint64_t value = outdated.file_value.value_or(0);
-    if (setting.is_capacity ? value < outdated.cluster_value : value != outdated.cluster_value)
-      outdated_settings.push_back(outdated);
+    const std::uint64_t value = file_value.value_or(0);
+    if (setting.is_capacity ? value < cluster_value : value != cluster_value)
+      outdated_settings.push_back(
+          {setting.key, file_value ? std::to_string(value) : "", std::to_string(cluster_value)});
   }
-  const auto add_size = [&](const char* key, std::uint64_t file_value, std::uint64_t cluster_value) {
-    if (file_value < cluster_value) outdated_settings.push_back({key, file_value, cluster_value});
+  return keys;
+}
+
+void compare_shared_keys(const Config& config, const Config& leader_config, const std::set<std::string>& excluded_keys,
+                         OutdatedSettings& outdated_settings) {
+  const auto compare_key = [&](const std::string& key, const auto& format_value) {
+    OutdatedSetting setting{key, format_value(config), format_value(leader_config)};
+    if (!excluded_keys.contains(key) && setting.file_value != setting.cluster_value)
+      outdated_settings.push_back(std::move(setting));
   };
+  for (const Key<Config>& key : get_cluster_keys()) compare_key(std::string(key.name), key.codec.format_value);
+  StateMachineOptions options = config.state_machine_options;
+  options.insert(leader_config.state_machine_options.begin(), leader_config.state_machine_options.end());
+  for (const auto& option : options) {
+    compare_key(option.first, [&](const Config& each) {
+      const auto value = each.state_machine_options.find(option.first);
+      return value == each.state_machine_options.end() ? "" : std::to_string(value->second);
+    });
+  }
+}
+
+}  // namespace
+
+std::optional<Config> fetch_leader_config(AdminClient& client, const ClusterView& view, const Config& config,
+                                          Nanoseconds timeout_ns) {
+  const NodeReply reply = client.send_to_node(view.get_leader_node(), RequestType::kGetSharedKeys, {}, timeout_ns);
+  if (!reply.is_ok()) return std::nullopt;
+  return apply_shared_keys(config, {reinterpret_cast<const char*>(reply.payload.data()), reply.payload.size()});
+}
+
+std::vector<OutdatedSetting> list_outdated_settings(const ClusterView& view, const Config& config,
+                                                    const std::optional<Config>& leader_config,
+                                                    const StateMachineType* type,
+                                                    const std::optional<StateMachineSettings>& local_settings) {
+  OutdatedSettings settings;
+  std::set<std::string> compared_keys = compare_reported_settings(view, config, type, local_settings, settings);
   const ReplicaStatus& leader = view.get_leader();
-  add_size("ring_size_mib", config.ring_size_bytes / kMebibyte, leader.ring_capacity_bytes / kMebibyte);
-  add_size("segment_count", config.segment_count, leader.log_capacity_bytes / config.segment_size_bytes);
-  return outdated_settings;
+  compared_keys.insert("ring_size_mib");
+  if (config.ring_size_bytes < leader.ring_capacity_bytes) {
+    settings.push_back({"ring_size_mib", std::to_string(config.ring_size_bytes / kMebibyte),
+                        std::to_string(leader.ring_capacity_bytes / kMebibyte)});
+  }
+  // A new replica may divide a log of the same size into other segments.
+  const std::size_t min_segment_count = leader.log_capacity_bytes / config.segment_size_bytes;
+  if (config.segment_count >= min_segment_count) {
+    compared_keys.insert({"segment_size_mib", "segment_count"});
+  } else if (!leader_config) {
+    // Either key may be the outdated one, so no warning names a value.
+    settings.push_back({"segment_count", "", std::to_string(min_segment_count)});
+  }
+  if (leader_config) compare_shared_keys(config, *leader_config, compared_keys, settings);
+  return settings;
 }
 
 std::vector<Member> list_unconfigured_members(const ClusterView& view, const Config& config) {
@@ -57,9 +114,9 @@ std::vector<Member> list_unconfigured_members(const ClusterView& view, const Con
 
 void log_outdated_settings(const std::filesystem::path& config_path, std::span<const OutdatedSetting> settings) {
   for (const OutdatedSetting& setting : settings) {
-    if (!setting.file_value) continue;
+    if (setting.file_value.empty()) continue;
     log_message(LogLevel::kWarning, "{} has {}={}, but the cluster runs with {}", config_path.string(), setting.key,
-                *setting.file_value, setting.cluster_value);
+                setting.file_value, setting.cluster_value.empty() ? "the default" : setting.cluster_value);
   }
 }
 

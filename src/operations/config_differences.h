@@ -6,19 +6,25 @@
 
 namespace flatlog {
 
+// Each value is TOML text, or empty if its file leaves it to a default that is unknown here.
 struct OutdatedSetting {
   std::string key;
-  std::optional<std::uint64_t> file_value;  // Empty if the file leaves it to a default that is unknown here.
-  std::uint64_t cluster_value = 0;
-  bool is_parameter = false;  // Of the state machine, which may report it in another unit than its option has.
+  std::string file_value;
+  std::string cluster_value;
 };
 
 // The functions require view.has_leader().
 
+// Returns `config` with the leader's shared keys and options, or nullopt if the leader does not report them.
+std::optional<Config> fetch_leader_config(AdminClient& client, const ClusterView& view, const Config& config,
+                                          Nanoseconds timeout_ns);
+
 // Returns the settings with which a node of `config` would not run as the leader does. A higher capacity or size is not
-// among them, because it is how an increase begins. `type` may be null. `local_settings` are those that `type` derives
-// from `config`; without them, only the state machine's options that the file sets are known.
+// among them, because it is how an increase begins. `type` is null unless the state machine is built in.
+// `local_settings` are those that `type` derives from `config`; without them, only the state machine's options that the
+// file sets are known.
 std::vector<OutdatedSetting> list_outdated_settings(const ClusterView& view, const Config& config,
+                                                    const std::optional<Config>& leader_config,
                                                     const StateMachineType* type,
                                                     const std::optional<StateMachineSettings>& local_settings = {});
 

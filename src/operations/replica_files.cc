@@ -70,21 +70,24 @@ void check_tables(const fs::path& config_path, const Config& config, const Clust
 }
 
 // The comments are kept unless a setting changes.
-std::string make_config_text(const fs::path& config_path, const Config& config, const StateMachineType* type,
+std::string make_config_text(const fs::path& config_path, const Config& config,
+                             const std::optional<Config>& leader_config, const StateMachineType* type,
                              const ClusterView& view, ReplicaId old_id, const Member& replacement) {
   check_tables(config_path, config, view, replacement);
   std::string text = (std::ostringstream() << std::ifstream(config_path).rdbuf()).str();
   toml::table root = toml::parse(text);
   std::optional<StateMachineSettings> local_settings;
   if (type != nullptr) local_settings = LocalState(config, *type).state.get_local_settings().state_machine;
-  std::vector<OutdatedSetting> settings = list_outdated_settings(view, config, type, local_settings);
+  const std::vector<OutdatedSetting> settings =
+      list_outdated_settings(view, config, leader_config, type, local_settings);
   log_outdated_settings(config_path, settings);
-  if (type == nullptr) std::erase_if(settings, std::mem_fn(&OutdatedSetting::is_parameter));
   for (const OutdatedSetting& setting : settings) {
     toml::table& table = find_cluster_key(setting.key) != nullptr
                              ? root
                              : *root.emplace<toml::table>(config.state_machine).first->second.as_table();
-    table.insert_or_assign(setting.key, static_cast<std::int64_t>(setting.cluster_value));
+    table.erase(setting.key);
+    if (!setting.cluster_value.empty())
+      table.insert(setting.key, toml::parse("value = " + setting.cluster_value).at("value"));
   }
   if (!settings.empty()) text = (std::ostringstream() << root << '\n').str();
   if (!find_replica_table(root, replacement.id).empty()) return text;
@@ -143,7 +146,13 @@ std::optional<Member> try_add_replacement(ClusterOperator& cluster, const Cluste
   const bool has_files = has_replica_files(output_path, config, replacement);
   std::string text;
   if (!has_files) {
-    text = make_config_text(config_path, config, type, view, old_id, replacement);
+    const std::optional<Config> leader_config =
+        fetch_leader_config(cluster.get_client(), view, config, cluster.get_remaining_ns());
+    if (!leader_config) {
+      log_message(LogLevel::kWarning, "replica {} does not report all its keys; compare its cluster.toml with {}",
+                  view.get_leader().id, output_path.string());
+    }
+    text = make_config_text(config_path, config, leader_config, type, view, old_id, replacement);
     std::ignore = parse_config(text, output_path);
     if (config.tls.is_enabled) {
       check_authority(config.tls.directory);

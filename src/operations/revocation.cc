@@ -48,6 +48,21 @@ bool is_connected(const ClusterView& view, ReplicaId id) {
   return node->details->is_awaiting_source == 0 && !node->details->is_source_outdated();
 }
 
+// The list only grows, and keeps its order, so its pages are consistent.
+std::optional<std::vector<CertificateStamp>> fetch_revocations(ClusterOperator& cluster, const NodeStatus& node) {
+  std::vector<CertificateStamp> revocations;
+  while (revocations.size() <= kMaxRevocations) {
+    const std::uint64_t count = revocations.size();
+    const NodeReply reply = cluster.get_client().send_to_node(node, RequestType::kGetRevocations, view_bytes(count),
+                                                              cluster.get_remaining_ns());
+    if (!reply.is_ok() || reply.payload.size() % sizeof(CertificateStamp) != 0) break;
+    if (reply.payload.empty()) return revocations;
+    revocations.resize(count + (reply.payload.size() / sizeof(CertificateStamp)));
+    copy_bytes(std::as_writable_bytes(std::span(revocations).subspan(count)), reply.payload);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 RevocationResult revoke_certificates(ClusterOperator& cluster, const CertificateStamp& revocation,
@@ -67,7 +82,8 @@ RevocationResult revoke_certificates(ClusterOperator& cluster, const Certificate
   });
   // The second entry proves the commit of the first to a node that restarts and finds no leader.
   cluster.send_record(RequestType::kRevokeCertificates, revocation);
-  RevocationResult result{cluster.send_record(RequestType::kRevokeCertificates, revocation).index};
+  const LeaderReply reply = cluster.send_record(RequestType::kRevokeCertificates, revocation);
+  RevocationResult result{reply.index};
   const ClusterView view = cluster.wait_for_complete_view([&](const ClusterView& current) {
     const auto id = std::ranges::find_if(
         ids, [&](ReplicaId each) { return is_connected(current, each) && !is_enforcing(current, each, result.index); });
@@ -75,6 +91,9 @@ RevocationResult revoke_certificates(ClusterOperator& cluster, const Certificate
   });
   for (const ReplicaId id : ids)
     (is_enforcing(view, id, result.index) ? result.enforcing_ids : result.pending_ids).push_back(id);
+  // Unlike the leader of a view, the sender of that reply has shown a voter's certificate.
+  if (is_enforcing(view, reply.leader_id, result.index))
+    result.revocations = fetch_revocations(cluster, *view.find_node(reply.leader_id));
   return result;
 }
 

@@ -8,6 +8,8 @@ struct RevocationResult {
   Index index = 0;
   std::vector<ReplicaId> enforcing_ids;
   std::vector<ReplicaId> pending_ids;  // Members and observers that are unreachable, cut off or behind.
+  // All of the cluster, this one included, or nullopt if the leader has not reported them.
+  std::optional<std::vector<CertificateStamp>> revocations;
 };
 
 // Commits `revocation`, and waits until each node that is connected enforces it. Throws Error, having changed nothing,

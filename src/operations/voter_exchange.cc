@@ -38,7 +38,9 @@ class VoterExchange {
   }
 
   void run_exchange() {
-    cluster_.probe_disks();
+    cluster_.probe_disks([this](const ClusterView& view, ReplicaId id) {
+      return view.get_membership().has_voter(id) || std::ranges::count(new_ids_, id) > 0;
+    });
     cluster_.run_steps([this](const ClusterView& view) { return run_step(view); });
   }
 

@@ -22,6 +22,7 @@ enum class RequestType : std::uint16_t {
   kGetStatusDetails = 8,     // Any replica answers with StatusDetails. Version 0.1 answers kInvalidRequest.
   kOpenDatagramChannel = 9,  // Payload: OpenChannelRequest. Any node answers with an OpenChannelResult.
   kGetStalls = 12,           // Payload: StallsRequest. Any node answers with Stalls; version 0.3 refuses it.
+  kGetSharedKeys = 13,       // Any node answers with the text of format_shared_keys; version 0.4 refuses it.
 
   // Admin channel only; payloads are in admin_messages.h.
   kTransferLeadership = 32,  // Payload: MemberRequest; id 0 selects the best follower. kOk: transfer started.
@@ -37,6 +38,9 @@ enum class RequestType : std::uint16_t {
   kDrainReplica = 46,        // Payload: DrainRequest. kOk: committed.
   kRevokeCertificates = 47,  // Payload: CertificateStamp. kOk: committed.
   kSetSeal = 48,             // Payload: SealRequest. Any node answers with its SealStatus; version 0.3 refuses it.
+  // Payload: the uint64_t count of revocations to skip. Any node answers with as many of the following ones as fit, in
+  // the order of their names' first revocations. Version 0.4 refuses it.
+  kGetRevocations = 49,
 };
 
 struct RequestHeader {

@@ -36,6 +36,7 @@ std::map<RequestType, RequestRule> list_request_rules() {
           {kWatchLeader, {Sender::kAnyone}},
           {kGetStatus, {Sender::kAnyone}},
           {kGetStatusDetails, {Sender::kAnyone}},
+          {kGetSharedKeys, {Sender::kAnyone}},
           {kOpenDatagramChannel, {Sender::kClient, sizeof(OpenChannelRequest)}},
           {kGetStalls, {Sender::kAnyone, sizeof(StallsRequest)}},
           {kTransferLeadership, {Sender::kAdmin, sizeof(MemberRequest)}},
@@ -50,6 +51,7 @@ std::map<RequestType, RequestRule> list_request_rules() {
           {kAllowMovedReplicas, {Sender::kAdmin, sizeof(BareMajorityRequest)}},
           {kDrainReplica, {Sender::kAdmin, sizeof(DrainRequest)}},
           {kRevokeCertificates, {Sender::kAdmin, sizeof(CertificateStamp)}},
+          {kGetRevocations, {Sender::kAdmin, sizeof(std::uint64_t)}},
           {kSetSeal, {Sender::kAdmin, sizeof(SealRequest)}}};
 }
 

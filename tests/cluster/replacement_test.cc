@@ -5,7 +5,6 @@
 
 #include "cluster/deposit_load.h"
 #include "config/config_file.h"
-#include "support/known_issue.h"
 #include "support/mount_namespace.h"
 
 namespace flatlog::cluster_test {
@@ -89,13 +88,26 @@ TEST(ReplacementTest, WritesTheClustersRingAndLogSizes) {
   EXPECT_EQ(written.ring_size_bytes, 2 * outdated.ring_size_bytes);
 }
 
-TEST(ReplacementTest, KnownIssueWritesAKeyThatTheLeaderDoesNotReport) {
+TEST(ReplacementTest, WritesTheLeadersSharedKeysAndKeepsTheLocalOnes) {
   TestCluster cluster({.replica_count = 1});
   const OperatorHost host(cluster);
+  const Config outdated = load_config(host.get_config_path());
   cluster.set_key("subscriber_timeout_ms", "54321");
+  cluster.set_key("segment_size_mib", std::to_string(2 * outdated.segment_size_bytes / kMebibyte));
+  cluster.set_key("disk_backend", R"("blocking")");
+  ASSERT_THAT(cluster.run_command({"admin", "skip-command", "--session-id", "7", "--sequence", "9"}), Succeeds());
   cluster.start_cluster();
-  check_known_issue(host.write_replica_files(1).subscriber_timeout_ns == 54321 * kMillisecond,
-                    "replace copies the outdated subscriber_timeout_ms");
+  const Config written = host.write_replica_files(1);
+  EXPECT_EQ(written.subscriber_timeout_ns, 54321 * kMillisecond);
+  EXPECT_EQ(written.segment_size_bytes, 2 * outdated.segment_size_bytes);
+  EXPECT_EQ(written.segment_count, outdated.segment_count);
+  EXPECT_THAT(written.skipped_commands, testing::ElementsAre(SessionCommandId{7, 9}));
+  EXPECT_EQ(written.disk_backend, outdated.disk_backend);
+  const Arguments status = host.make_arguments({"status", "--wait-ms", "60000"});
+  std::string warnings;
+  wait_until("status names the key",
+             [&] { return (warnings = run_flatlog(status).error).find("segment_size_mib") != std::string::npos; });
+  EXPECT_THAT(warnings, testing::Not(testing::HasSubstr("segment_count")));
 }
 
 TEST(ReplacementTest, WritesNoOptionFromAnEmbeddedStateMachinesParameter) {

@@ -228,6 +228,16 @@ TEST_F(RevocationTest, ClientRefusesARevokedNodeOnTheReportsOfTheOthersOrByTheFi
   EXPECT_THAT(read_status(), testing::HasSubstr("is revoked"));
 }
 
+TEST_F(RevocationTest, FileOfASecondOperatorHasTheRevocationsOfTheFirst) {
+  cluster.run_request({"admin", "revoke", "--name", "gateway-7"});
+  revoke_remotely("alice");
+  install_file("revocations", "revocations");
+  const ClusterId cluster_id = cluster.get_nodes().get_config().cluster_id;
+  EXPECT_THAT(RevocationFile(get_revocation_path(installed_path), cluster_id).get_revocations(),
+              testing::UnorderedElementsAre(read_certificate_stamp(issued_path / "gateway-7.pem", cluster_id),
+                                            read_certificate_stamp(issued_path / "alice.pem", cluster_id)));
+}
+
 TEST_F(RevocationTest, KnownIssueNodeThatWasDownRefusesTheRevokedCertificate) {
   stop_third_node();
   revoke_remotely("subscriber");

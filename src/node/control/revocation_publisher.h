@@ -38,9 +38,16 @@ class RevocationPublisher {
   // Any thread.
   [[nodiscard]] Index get_enforced_index() const { return enforced_index_; }
   [[nodiscard]] std::vector<CertificateStamp> copy_revocations() const {
-    std::vector<CertificateStamp> revocations;
-    for (const Slot& slot : std::span(slots_).first(count_)) revocations.push_back({slot.name_hash, slot.start_time_s});
+    std::vector<CertificateStamp> revocations(count_);
+    copy_revocations(0, revocations);
     return revocations;
+  }
+  // Returns the part of `buffer` that it has filled.
+  std::span<CertificateStamp> copy_revocations(std::size_t skipped_count, std::span<CertificateStamp> buffer) const {
+    std::size_t count = 0;
+    for (std::size_t index = skipped_count; index < count_ && count < buffer.size(); ++index)
+      buffer[count++] = {slots_[index].name_hash, slots_[index].start_time_s};
+    return buffer.first(count);
   }
 
   // The thread that owns the Replica stores these; any thread loads them.

@@ -51,6 +51,7 @@ RequestRule get_request_rule(RequestType type) {
     case RequestType::kWatchLeader:
     case RequestType::kGetStatus:
     case RequestType::kGetStatusDetails:
+    case RequestType::kGetSharedKeys:
       return {.needs_leader = false, .payload_size_bytes = 0};
     case RequestType::kGetStalls:
       return {.needs_leader = false, .payload_size_bytes = sizeof(StallsRequest)};
@@ -75,6 +76,8 @@ RequestRule get_request_rule(RequestType type) {
       return {.needs_admin = true, .needs_leader = false, .payload_size_bytes = sizeof(BareMajorityRequest)};
     case RequestType::kSetSeal:
       return {.needs_admin = true, .needs_leader = false, .payload_size_bytes = sizeof(SealRequest)};
+    case RequestType::kGetRevocations:
+      return {.needs_admin = true, .needs_leader = false, .payload_size_bytes = sizeof(std::uint64_t)};
     case RequestType::kSetFaults:
       return {.needs_admin = true, .needs_leader = false, .payload_size_bytes = sizeof(FaultSettings)};
   }
@@ -329,6 +332,10 @@ void ClientAgent::handle_request(Slot& slot, Bytes frame) {
     answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(shared_.status.get_status()));
   } else if (type == RequestType::kGetStatusDetails) {
     answer_request(slot, request, Status::kOk, Reason::kNone, view_bytes(shared_.status.get_details()));
+  } else if (type == RequestType::kGetSharedKeys) {
+    answer_request(slot, request, Status::kOk, Reason::kNone, std::as_bytes(std::span(shared_.shared_keys)));
+  } else if (type == RequestType::kGetRevocations) {
+    answer_revocations_request(slot, request, load_struct<std::uint64_t>(payload));
   } else if (type == RequestType::kGetStalls) {
     answer_stalls_request(slot, request, load_struct<StallsRequest>(payload));
   } else if (type == RequestType::kSetSeal) {
@@ -347,6 +354,12 @@ void ClientAgent::answer_stalls_request(Slot& slot, const RequestHeader& request
   std::array<Stall, kMaxStallsPerReply> buffer;
   const std::span<const Stall> stalls = replica_.published.stalls.copy_stalls(payload.max_number, buffer);
   answer_request(slot, request, Status::kOk, Reason::kNone, std::as_bytes(stalls));
+}
+
+void ClientAgent::answer_revocations_request(Slot& slot, const RequestHeader& request, std::size_t skipped_count) {
+  std::array<CertificateStamp, (kMaxReplyBytes - sizeof(ReplyHeader)) / sizeof(CertificateStamp)> buffer;
+  answer_request(slot, request, Status::kOk, Reason::kNone,
+                 std::as_bytes(replica_.tasks.revocations.copy_revocations(skipped_count, buffer)));
 }
 
 void ClientAgent::open_datagram_channel(Slot& slot, const RequestHeader& request, Bytes payload) {

@@ -36,6 +36,7 @@ class ClientAgent final : public Agent {
     SharedRequestInterval& request_interval;
     DatagramChannelTable* datagram_channels = nullptr;  // Has the same slots. Null without UDP.
     std::function<std::uint64_t()> count_datagram_requests = [] { return 0; };
+    std::string shared_keys;  // The reply to kGetSharedKeys.
   };
 
   // The connections of one agent.
@@ -105,6 +106,7 @@ class ClientAgent final : public Agent {
   void read_connection(Slot& slot);
   void handle_request(Slot& slot, Bytes frame);
   void answer_stalls_request(Slot& slot, const RequestHeader& request, const StallsRequest& payload);
+  void answer_revocations_request(Slot& slot, const RequestHeader& request, std::size_t skipped_count);
   void open_datagram_channel(Slot& slot, const RequestHeader& request, Bytes payload);
   void forward_request(Slot& slot, const RequestHeader& request, Bytes payload);
   void answer_request(Slot& slot, const RequestHeader& request, Status status, Reason reason, Bytes payload = {});

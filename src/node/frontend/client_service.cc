@@ -1,5 +1,7 @@
 #include "node/frontend/client_service.h"
 
+#include "config/shared_keys.h"
+
 namespace flatlog {
 namespace {
 
@@ -33,7 +35,8 @@ ClientService::ClientService(const ReplicaView& replica, const StatusSource& sta
                                         active_connection_count_,
                                         request_interval_,
                                         sockets_ == nullptr ? nullptr : &channels_,
-                                        [this] { return count_requests().datagram_count; }};
+                                        [this] { return count_requests().datagram_count; },
+                                        format_shared_keys(replica.config, kMaxReplyBytes - sizeof(ReplyHeader))};
   const std::span<SocketReadTime> read_times = arena.allocate_array<SocketReadTime>(worker_count);
   for (std::uint32_t index = 0; index < worker_count; ++index) {
     client_agents_.push_back(

@@ -25,6 +25,10 @@ Operation make_drain(ReplicaId id, Nanoseconds duration_ns = kHour) {
   return [=](ClusterOperator& cluster) { EXPECT_NE(drain_replica(cluster, id, duration_ns), id); };
 }
 
+Operation make_removal(ReplicaId id) {
+  return [=](ClusterOperator& cluster) { remove_member(cluster, id); };
+}
+
 Operation make_switch(const SiteSwitch& options) {
   return [=](ClusterOperator& cluster) { switch_site(cluster, options); };
 }
@@ -192,6 +196,65 @@ TEST_F(OperationsScenario, GuardsDoNotWaitForAStalledDiskThatCannotAffectThem) {
   EXPECT_EQ(run_operation([](ClusterOperator& cluster) { wait_until_healthy(cluster, 2); }), "");
   EXPECT_THAT(run_operation(make_drain(2), 5 * kSecond), HasSubstr("replica 3 has not stored"));
   EXPECT_EQ(run_operation(make_drain(3)), "");
+}
+
+TEST_F(OperationsScenario, GuardsDoNotWaitForALearnersStalledDisk) {
+  ClusterOptions options{.replica_count = 3, .spare_count = 2};
+  options.config.disk_stall_timeout_ns = 60 * kSecond;
+  start_cluster(options);
+  start_spares(4, 2);
+  EXPECT_TRUE(send_member_request(1, RequestType::kAddLearner, 4).is_ok());
+  converge_cluster();
+  advance_time(kSecond);
+  stall_disks({4}, kHour);
+  EXPECT_EQ(run_operation([](ClusterOperator& cluster) { wait_until_healthy(cluster, 0); }, 5 * kSecond), "");
+  EXPECT_EQ(run_operation(make_drain(2), 5 * kSecond), "");
+  EXPECT_EQ(run_operation(make_replacement(2, 5), 5 * kSecond), "");
+  EXPECT_EQ(run_operation(make_removal(3), 5 * kSecond), "");
+}
+
+TEST_F(OperationsScenario, GuardsWaitForAStalledVoterOnlyIfTheOthersAreNoMajority) {
+  ClusterOptions options;
+  options.config.disk_stall_timeout_ns = 60 * kSecond;
+  start_cluster(options);
+  stall_disks({5}, kHour);
+  EXPECT_EQ(run_operation(make_drain(2), 5 * kSecond), "");
+  for (const Operation& operation : {make_drain(3), make_removal(3)})
+    EXPECT_THAT(run_operation(operation, 5 * kSecond), HasSubstr("replica 5 has not stored"));
+  EXPECT_EQ(run_operation(make_removal(2), 5 * kSecond), "");
+}
+
+TEST_F(OperationsScenario, ConcurrentDrainsDoNotCountAStalledVoter) {
+  start_cluster();
+  advance_time(3 * kSecond);
+  stall_disks({5}, kHour);
+  std::string first_error;
+  const Fiber first(get_cluster().get_scheduler(), [&] { first_error = run_operation(make_drain(2), 5 * kSecond); });
+  const std::string second_error = run_operation(make_drain(3), 5 * kSecond);
+  wait_until("the first drain ends", [&] { return first.is_finished(); });
+  EXPECT_THAT(first_error + second_error, HasSubstr("do not stop replica"));
+}
+
+TEST_F(OperationsScenario, TimeoutCoversAllStepsOfAnOperation) {
+  start_cluster({.replica_count = 3});
+  crash_nodes({2, 3});
+  advance_time(kSecond);
+  const Clock& clock = get_cluster().get_admin_clock();
+  const Nanoseconds start_ns = clock.get_monotonic_ns();
+  EXPECT_NE(run_operation(make_drain(2), 10 * kSecond), "");
+  EXPECT_LT(clock.get_monotonic_ns() - start_ns, 11 * kSecond);
+}
+
+TEST_F(OperationsScenario, RevocationReturnsAListOfSeveralReplies) {
+  start_cluster({.replica_count = 3});
+  std::vector<CertificateStamp> expected;
+  const Operation revoke_all = [&](ClusterOperator& cluster) {
+    for (std::uint64_t name_hash = 10; name_hash < 310; ++name_hash)
+      cluster.send_record(RequestType::kRevokeCertificates, expected.emplace_back(name_hash, 100));
+    expected.push_back(kGatewayCertificate);
+    EXPECT_EQ(revoke_certificates(cluster, kGatewayCertificate, kAdminCertificate).revocations, expected);
+  };
+  EXPECT_EQ(run_operation(revoke_all), "");
 }
 
 TEST_F(OperationsScenario, SurvivorWithAStalledDiskReportsTheLostMajority) {
