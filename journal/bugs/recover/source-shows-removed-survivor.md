@@ -8,5 +8,7 @@ replacement reported `voter_sealed`, and the returning voters acknowledged 1,649
 **Fix.** The pass over the backup that reads the settings also returns the last membership, and a voter must be sealed in that one too. It costs no further read.
 
 **Limit.** Without such a source, and with a `cluster.toml` that lacks the new replica, nothing shows the removal. `status` warns once the old cluster has a leader.
+Since `admin replace` appends the new table, the file that it used gives `voter_sealed` false. The expected failure therefore uses another operator's outdated file, with which every input
+of `recover` equals that after a plain loss of the majority.
 
 **Tests.** `SealWarningTest.RecoverWarnsIfASourceShowsTheRemovalOfTheSurvivor`. The limit is `tests/open_bugs/recovery/removed_survivor_reported_as_voter.py`.

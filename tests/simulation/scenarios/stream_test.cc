@@ -193,7 +193,7 @@ TEST_F(StreamScenario, KnownIssueSourceAgeOfAnObserverOmitsTheQueueOfItsLink) {
     advance_time(50 * kMillisecond);
   }
   commit_commands(1);
-  const Index commit_index = get_history().get_commit_index();
+  const Index commit_index = get_history().get_applied_commands().back().index;
   advance_time(2 * kSecond);
   ASSERT_LT(get_status(4).commit_index, commit_index);
   const Nanoseconds source_age_ns = get_node(4).get_details().source_age_ns;
