@@ -1,5 +1,6 @@
 // Continuously copies a running cluster's committed entries into an archive.
 #include "backup/archive_writer.h"
+#include "backup/snapshot_request.h"
 #include "base/logging.h"
 #include "config/config_file.h"
 #include "flatlog/backup.h"
@@ -142,15 +143,10 @@ bool store_missing_snapshot(ArchiveSource& source, ArchiveWriter& writer, const 
     source.reporter.send_overdue_report(writer.get_synced_index(), writer.find_gap_index());
   };
   const auto download_snapshot = [&](Index max_index) {
-    return source.log
-        .open_stream({.first_index = writer.get_missing_snapshot_index(),
-                      .last_index = max_index,
-                      .unavailable_timeout_ns = kRetentionTimeoutNs,
-                      .max_interruption_count = 0,  // The attempts delay on_progress and a reload of cluster.toml.
-                      .retention_timeout_ns = kRetentionTimeoutNs,
-                      .on_disconnect = append_new_entries})
-        .download_snapshot(store_snapshot)
-        .has_value();
+    EntryStreamOptions stream_options =
+        make_archive_snapshot_options(writer.get_missing_snapshot_index(), max_index, kRetentionTimeoutNs);
+    stream_options.on_disconnect = append_new_entries;
+    return source.log.open_stream(std::move(stream_options)).download_snapshot(store_snapshot).has_value();
   };
   // With the restored state, an archive without a gap can be replayed from its first entry.
   return (writer.find_gap_index() == 0 && download_snapshot(writer.get_missing_snapshot_index())) ||

@@ -12,6 +12,7 @@
 #include "cli/member_commands.h"
 #include "cli/operation_commands.h"
 #include "cli/seal_commands.h"
+#include "operations/state_comparison.h"
 #include "os/linux_clock.h"
 
 namespace flatlog {
@@ -19,6 +20,12 @@ namespace {
 
 constexpr std::uint32_t kMillion = 1'000'000;
 constexpr Nanoseconds kObserverStallTimeoutNs = 3 * kSecond;
+constexpr Nanoseconds kDetailsTimeoutNs = 10 * kSecond;
+
+Membership find_newest_membership(const NodeStatuses& nodes) {
+  const auto get_rank = [](const NodeStatus& node) { return node.status.membership.get_rank(); };
+  return std::ranges::max_element(nodes, {}, get_rank)->status.membership;
+}
 
 struct BareMajorityArguments {
   std::uint32_t duration_ms = 60'000;
@@ -29,9 +36,7 @@ void allow_bare_majority(AdminSession& session, const BareMajorityArguments& arg
   // The answers also name the members that the file lacks.
   NodeStatuses nodes = session.get_client().get_statuses(session.get_timeout_ns());
   const std::string first_error = nodes.front().error;
-  const Membership membership = std::ranges::max_element(nodes, {}, [](const NodeStatus& node) {
-                                  return node.status.membership.get_rank();
-                                })->status.membership;
+  const Membership membership = find_newest_membership(nodes);
   std::erase_if(nodes,
                 [](const NodeStatus& node) { return !has_answered(node) || node.status.role == Role::kObserver; });
   if (nodes.empty()) throw_error("no replica answers ({}); see `flatlog status`", first_error);
@@ -110,9 +115,18 @@ void check_awaited_nodes(AdminSession& session, const NodeStatuses& nodes, Index
   }
 }
 
+// Returns whether `node` needs a snapshot, which a dispute about the state may refuse for good.
+bool is_rebuild_refused(AdminSession& session, const NodeStatus& node, NodeStatus leader) {
+  if (node.status.recovery_state != RecoveryState::kDamaged &&
+      node.status.commit_index + 1 >= leader.status.first_retained_index)
+    return false;
+  session.get_client().fetch_details(std::span(&leader, 1), std::min(kSecond, session.get_timeout_ns()));
+  return has_disputed_state(leader);
+}
+
 // Waits until `is_complete` holds for the answering nodes that apply the entry at `index`, and returns them. Those are
-// the observers and the leader's members, unless they lack an entry that they need and are cut off. `is_complete` may
-// raise `index`.
+// the observers and the leader's members, unless they lack an entry that they need and are cut off or refused a
+// snapshot. `is_complete` may raise `index`.
 NodeStatuses wait_for_checkpoint(AdminSession& session, const char* goal, const Index& index, bool awaits_snapshots,
                                  const std::function<bool(const NodeStatuses&)>& is_complete) {
   struct Progress {
@@ -129,13 +143,13 @@ NodeStatuses wait_for_checkpoint(AdminSession& session, const char* goal, const 
     return now_ns - progress.time_ns >= kObserverStallTimeoutNs;
   };
   NodeStatuses active_nodes;
-  std::vector<ReplicaId> omitted_ids;
+  std::map<ReplicaId, std::string_view> omission_causes;
   std::set<ReplicaId> stalled_ids;
   session.wait_until(goal, [&](const NodeStatuses& nodes) {
     const auto leader = std::ranges::find(nodes, find_serving_leader(nodes), &NodeStatus::id);
     if (leader == nodes.end()) return false;
     active_nodes.clear();
-    omitted_ids.clear();
+    omission_causes.clear();
     for (const NodeStatus& node : nodes) {
       if (!has_answered(node)) continue;
       if (node.status.role != Role::kObserver && leader->status.membership.find_member(node.id) == nullptr) continue;
@@ -143,7 +157,9 @@ NodeStatuses wait_for_checkpoint(AdminSession& session, const char* goal, const 
       const Index required_index =
           std::max(index, awaits_snapshots && node.status.is_saving_snapshot != 0 ? leader->status.commit_index : 0);
       if (node.status.commit_index < required_index && is_partitioned(node.status)) {
-        omitted_ids.push_back(node.id);
+        omission_causes[node.id] = "it is behind and receives no entries";
+      } else if (node.status.commit_index < required_index && is_rebuild_refused(session, node, *leader)) {
+        omission_causes[node.id] = "it needs a snapshot, and none is served while the voters' states differ";
       } else {
         active_nodes.push_back(node);
       }
@@ -151,9 +167,8 @@ NodeStatuses wait_for_checkpoint(AdminSession& session, const char* goal, const 
     check_awaited_nodes(session, active_nodes, index, awaits_snapshots, stalled_ids);
     return !active_nodes.empty() && is_complete(active_nodes);
   });
-  for (const ReplicaId id : omitted_ids) {
-    log_message(LogLevel::kWarning, "node {} is omitted, because it is behind and receives no entries", id);
-  }
+  for (const auto& [id, cause] : omission_causes)
+    log_message(LogLevel::kWarning, "node {} is omitted, because {}", id, cause);
   return active_nodes;
 }
 
@@ -186,7 +201,7 @@ void compare_checksums(AdminSession& session) {
   };
   Index index = append_checkpoint();
   // Another checkpoint may follow this one, so any common index at or above it will do.
-  const NodeStatuses nodes = wait_for_checkpoint(
+  NodeStatuses nodes = wait_for_checkpoint(
       session, "the state checksums", index, /*awaits_snapshots=*/false, [&](const NodeStatuses& active) {
         if (is_checkpoint_skipped(active, index)) index = append_checkpoint();
         return std::ranges::all_of(active, [&](const NodeStatus& node) {
@@ -205,12 +220,8 @@ void compare_checksums(AdminSession& session) {
   const bool is_equal = std::ranges::all_of(
       nodes, [&](const NodeStatus& node) { return node.status.state_checksum == first.state_checksum; });
   session.print_result({{"index", first.state_checksum_index}, {"equal", is_equal}, {"replicas", checksums}}, text);
-  if (!is_equal)
-    throw_error(
-        "the state checksums differ. Rebuild no node while `flatlog status` warns that no majority tells which state "
-        "is "
-        "right, since a majority may be copies of one state. Otherwise stop the nodes of the minority, keep their data "
-        "for analysis, and rebuild them");
+  session.get_client().fetch_details(nodes, std::min(kDetailsTimeoutNs, session.get_timeout_ns()));
+  check_state_checksums(nodes, find_newest_membership(nodes));
 }
 
 void add_fault_subcommand(CLI::App& admin) {

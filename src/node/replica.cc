@@ -198,7 +198,8 @@ struct Replica::Parts final : StatusSource {
     result.aborted_snapshot_count = snapshotter.get_aborted_count();
     result.skipped_checkpoint_index = serving_source ? serving_source->get_skipped_checkpoint_index() : 0;
     result.has_deleted_file = view.tasks.files.has_deleted_file ? 1 : 0;
-    result.is_state_disputed = view.tasks.state_check.is_disputed ? 1 : 0;
+    result.is_state_disputed = view.tasks.state_check.backups.is_disputed ? 1 : 0;
+    result.has_independent_state = view.tasks.state_check.has_independent_state ? 1 : 0;
     result.is_read_only = storage->is_read_only() ? 1 : 0;
     result.has_state_of_later_code = snapshotter.has_state_of_later_code() ? 1 : 0;
     result.snapshot_size_bytes = storage->get_snapshot_store().get_newest_info().size_bytes;

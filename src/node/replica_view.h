@@ -102,13 +102,23 @@ struct ConfirmationState {
 
 // Between the snapshot downloads and the StateAuditor.
 struct StateCheckState {
-  // Each step of a download stores its snapshot's index, and the sequencer clears it.
-  std::atomic<Index> requested_index = 0;
-  std::atomic<bool> has_backup_request = false;  // The same, for the download of a backup.
-  // The sequencer stores these. A download of a snapshot above the index waits before its last frame, or fails if the
-  // state is disputed.
-  std::atomic<Index> servable_index = 0;
-  std::atomic<bool> is_disputed = false;
+  // For the downloads that share one timeout.
+  struct Downloads {
+    // Each step of a download stores its snapshot's index, and the sequencer clears it.
+    std::atomic<Index> requested_index = 0;
+    // The sequencer stores these. A download of a snapshot above the index waits before its last frame, or fails if the
+    // state is disputed.
+    std::atomic<Index> servable_index = 0;
+    std::atomic<bool> is_disputed = false;
+
+    void request_check(Index index) {
+      if (index > requested_index) requested_index = index;
+    }
+  };
+
+  Downloads backups;  // Those with kBackupRequestFlag.
+  Downloads others;
+  std::atomic<bool> has_independent_state = false;  // See StatusDetails.
   // An observer may be cut off, so it refers subscribers to the replicas for snapshots above this index.
   std::atomic<Index> deferred_index = std::numeric_limits<Index>::max();
   // Unless it is 0, a download waits for a comparison at a later index.
@@ -117,10 +127,6 @@ struct StateCheckState {
   std::atomic<Index> refused_index = 0;
   // Of the last checkpoint that the sequencer has applied. Nothing compares the checksum of an earlier one.
   std::atomic<Index> checkpoint_index = 0;
-
-  void request_check(Index index) {
-    if (index > requested_index) requested_index = index;
-  }
 };
 
 // Any thread may set one of these, and none is ever cleared.

@@ -102,6 +102,7 @@ struct StatusDetails {
   Index enforced_revocation_index = 0;          // Of the last revocation's entry that the node's network enforces.
   std::uint64_t lacks_archive_report_time = 0;  // 1 if archive.report_age_ns is the time since the process started.
   std::uint64_t is_state_disputed = 0;  // 1 while the node serves no new snapshot, because the voters' states differ.
+  std::uint64_t has_independent_state = 0;  // 1 unless the node reports kCopiedStateFlag, or runs version 0.4.
 
   [[nodiscard]] bool is_source_outdated() const { return source_age_ns > max_source_age_ns; }
   [[nodiscard]] bool has_clock_disagreement() const {

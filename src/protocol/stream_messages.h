@@ -51,7 +51,7 @@ enum class StreamFrameType : std::uint16_t {
   kProbeResult = 25,  // ProbeResult.
 };
 
-// In frame.reserved of a request of `backup` or `recover`. Versions before 0.5 ignore it.
+// In frame.reserved of a request of `backup` or `recover`, or for an archive's snapshot. Versions before 0.5 ignore it.
 inline constexpr std::uint16_t kBackupRequestFlag = 1;
 // The same for a node that repairs a rollback. It waits for no state check, which would judge the source's later state.
 inline constexpr std::uint16_t kRollbackRequestFlag = 2;

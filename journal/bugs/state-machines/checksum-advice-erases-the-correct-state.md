@@ -5,7 +5,13 @@ but `admin checksum` and the runbook said to rebuild the minority. All voters an
 
 **Cause.** The advice counted a copy as an independent vote.
 
-**Change.** Both now exclude a dispute. The command still does not detect one itself, and no test in the project covers the advice.
+A first change only told the operator to read `status`, which shows a dispute only after the next state check. The command also waited, without a message, for a voter whose rebuild the dispute refused.
 
-**A second find, not fixed.** A node has one wait for all downloads. During a save of a state machine without tables, an archiver's download lets it time out, and later backups then share
-that outcome: 7 of 12 had the wrong state, and none without the archiver. The next step is to give the archiver a backup's wait, and each kind of download its own. `tests/open_bugs/known/backup_shares_expired_wait.py` shows it.
+**Fix.** Each node reports whether its state is independent, in a new last field of `StatusDetails`. The command names nodes to rebuild only if a majority of all voters has an equal, independent state and no node reports a dispute.
+Otherwise it says to rebuild none. Equal checksums also fail if a dispute stands and a voter is absent. A node that needs a snapshot during a dispute is omitted and named.
+
+**Siblings.** The advice was also given for two differing nodes, for three different states, and where observers made the majority.
+
+**Cost.** One more request per node. Nodes of 0.4.0 cannot say whether they are copies, so they form no majority, and neither does a voter that was ever rebuilt, from its restart until the next check.
+
+**Tests.** `StateComparisonTest`, `StateDisputeTest` and `CopiedStateScenario`.

@@ -13,6 +13,10 @@ constexpr Nanoseconds kMaxIntervalNs = 3600 * kSecond;
 constexpr int kReportTimeoutFactor = 10;
 constexpr int kDownloadTimeoutFactor = 2 * kReportTimeoutFactor;
 
+Nanoseconds get_download_timeout_ns(const Config& config) {
+  return kDownloadTimeoutFactor * config.election_timeout_ns;
+}
+
 bool has_vote(const Peer& peer) {
   return peer.header.feature_level >= kStateRecordFeatureLevel && peer.header.result_state == ResultState::kConsistent;
 }
@@ -20,7 +24,10 @@ bool has_vote(const Peer& peer) {
 }  // namespace
 
 void StateAuditor::record_entry(const EntryHeader& header) {
-  if (header.type == EntryType::kCheckpoint) replica_.tasks.state_check.checkpoint_index = header.index;
+  if (header.type == EntryType::kCheckpoint) {
+    replica_.tasks.state_check.checkpoint_index = header.index;
+    if (backup_wait_.checkpoint_index == 0) backup_wait_.checkpoint_index = header.index;
+  }
   const std::optional<StateRecord> record = decode_state_record(header);
   if (!record) return;
   record_ = *record;
@@ -33,9 +40,10 @@ void StateAuditor::run_timers(Index applied_index, Index installed_index, bool h
   const StateChecksum checksum = source_.get_state_checksum();
   const ResultProbe own_probe{checksum.index, checksum.checksum};
   compare_checksum(own_probe);
-  update_wait(applied_index, own_probe.index);
+  update_waits(applied_index, own_probe.index);
   const bool is_copy = installed_index > std::max(agreed_index_, replica_.published.restored_index.load());
-  const StateReport report{own_probe, wait_.applied_index | (is_copy ? kCopiedStateFlag : 0)};
+  replica_.tasks.state_check.has_independent_state = !is_copy;
+  const StateReport report{own_probe, get_awaited_index() | (is_copy ? kCopiedStateFlag : 0)};
   raft_.report_state(report);
   if (raft_.can_serve() && has_log_space && raft_.has_quorum_log_space() &&
       raft_.has_room_for(sizeof(CheckpointRequest))) {
@@ -65,32 +73,50 @@ void StateAuditor::compare_checksum(const ResultProbe& own_probe) {
   }
 }
 
-// A snapshot and the log after it lead to this node's later states, so a confirmed state confirms earlier snapshots.
-void StateAuditor::update_wait(Index applied_index, Index checksum_index) {
+void StateAuditor::update_waits(Index applied_index, Index checksum_index) {
   StateCheckState& shared = replica_.tasks.state_check;
   const Nanoseconds now_ns = raft_.get_running_time_ns();
-  const Nanoseconds timeout_ns = kDownloadTimeoutFactor * replica_.config.election_timeout_ns;
-  if (const Index index = shared.requested_index.exchange(0); index > confirmed_index_) {
-    if (index > wait_.applied_index) wait_ = {.applied_index = std::max(applied_index, index), .start_ns = now_ns};
-    wait_.snapshot_index = std::max(wait_.snapshot_index, index);
-    wait_.request_ns = now_ns;
-  }
-  wait_.has_backup |= shared.has_backup_request.exchange(false);
-  if (wait_.snapshot_index <= confirmed_index_ || now_ns - wait_.request_ns > timeout_ns) wait_ = {};
-  if (wait_.snapshot_index == 0 || is_disputed_) provisional_index_ = 0;
-  const bool has_timed_out = now_ns - wait_.start_ns > timeout_ns + (2 * wait_.checksum_duration_ns);
+  record_request(backup_wait_, shared.backups, applied_index);
+  record_request(other_wait_, shared.others, applied_index);
+  if (get_awaited_index() == 0 || is_disputed_) provisional_index_ = 0;
   // A second instance reaches no checkpoint during a save, so a backup's timeout starts once it has caught up.
-  if (!has_timed_out && wait_.has_backup && source_.get_delayed_index() <= wait_.applied_index) wait_.start_ns = now_ns;
-  // Only the first checksum extends the wait, or repeated checkpoints would extend it without a bound.
-  if (!has_timed_out && checksum_index <= wait_.applied_index && source_.is_computing_checksum())
-    wait_.checksum_duration_ns = now_ns - wait_.start_ns;
+  if (!has_timed_out(backup_wait_) &&
+      source_.get_delayed_index() <= std::max(backup_wait_.applied_index, backup_wait_.checkpoint_index))
+    backup_wait_.start_ns = now_ns;
   if (raft_.get_leader_id() != 0) leader_time_ns_ = now_ns;
   // Without a majority, this snapshot may be all that is left.
-  const bool is_exempt = !can_request_check() || get_isolation_ns() > timeout_ns || (has_timed_out && !is_disputed_);
-  shared.servable_index = std::max({confirmed_index_, provisional_index_, is_exempt ? wait_.snapshot_index : 0});
+  const bool is_exempt = !can_request_check() || get_isolation_ns() > get_download_timeout_ns(replica_.config);
+  release_downloads(backup_wait_, shared.backups, checksum_index, is_exempt);
+  release_downloads(other_wait_, shared.others, checksum_index, is_exempt || needs_fetching_voter());
   if (raft_.get_options().is_observer) shared.deferred_index = confirmed_index_;
-  shared.is_disputed = is_disputed_ && !is_exempt;
-  shared.awaited_index = wait_.applied_index;
+  shared.awaited_index = get_awaited_index();
+}
+
+// A snapshot and the log after it lead to this node's later states, so a confirmed state confirms earlier snapshots.
+void StateAuditor::record_request(Wait& wait, StateCheckState::Downloads& downloads, Index applied_index) const {
+  const Nanoseconds now_ns = raft_.get_running_time_ns();
+  if (const Index index = downloads.requested_index.exchange(0); index > confirmed_index_) {
+    if (index > wait.applied_index) wait = {.applied_index = std::max(applied_index, index), .start_ns = now_ns};
+    wait.snapshot_index = std::max(wait.snapshot_index, index);
+    wait.request_ns = now_ns;
+  }
+  if (wait.snapshot_index <= confirmed_index_ || now_ns - wait.request_ns > get_download_timeout_ns(replica_.config))
+    wait = {};
+}
+
+void StateAuditor::release_downloads(Wait& wait, StateCheckState::Downloads& downloads, Index checksum_index,
+                                     bool is_exempt) const {
+  // Only the first checksum extends the wait, or repeated checkpoints would extend it without a bound.
+  if (!has_timed_out(wait) && checksum_index <= wait.applied_index && source_.is_computing_checksum())
+    wait.checksum_duration_ns = raft_.get_running_time_ns() - wait.start_ns;
+  const bool is_released = is_exempt || (has_timed_out(wait) && !is_disputed_);
+  downloads.servable_index = std::max({confirmed_index_, provisional_index_, is_released ? wait.snapshot_index : 0});
+  downloads.is_disputed = is_disputed_ && !is_exempt;
+}
+
+bool StateAuditor::has_timed_out(const Wait& wait) const {
+  return raft_.get_running_time_ns() - wait.start_ns >
+         get_download_timeout_ns(replica_.config) + (2 * wait.checksum_duration_ns);
 }
 
 Nanoseconds StateAuditor::get_isolation_ns() const {
@@ -110,18 +136,22 @@ bool StateAuditor::can_request_check() const {
   const auto is_earlier_leader = [&](const Peer& peer) {
     return peer.id == raft_.get_leader_id() && peer.header.feature_level < kStateRecordFeatureLevel;
   };
+  const PeerTable& peers = raft_.get_peers();
+  if (raft_.can_serve() && peers.count_voters(has_vote) < 2) return false;
+  const bool is_refused = get_awaited_index() != 0 && replica_.tasks.state_check.refused_index == get_awaited_index();
+  return !is_refused && !is_sealed(replica_.tasks.seal.generation) && peers.get_voters().size() > 1 &&
+         peers.count_voters(is_earlier_leader) == 0;
+}
+
+bool StateAuditor::needs_fetching_voter() const {
+  if (!raft_.can_serve()) return false;
   const auto can_report = [&](const Peer& peer) {
     return has_vote(peer) && (peer.id == replica_.id || !raft_.get_replicator().get_progress(peer).is_fetching);
   };
   const PeerTable& peers = raft_.get_peers();
-  if (raft_.can_serve() && peers.count_voters(can_report) < 2) return false;
-  // The majority may need the voter that waits for this snapshot.
-  if (raft_.can_serve() && !raft_.has_quorum_log_space() &&
-      peers.count_voters([&](const Peer& peer) { return is_current(peer); }) < peers.get_quorum_size())
-    return false;
-  const bool is_refused = wait_.applied_index != 0 && replica_.tasks.state_check.refused_index == wait_.applied_index;
-  return !is_refused && !is_sealed(replica_.tasks.seal.generation) && peers.get_voters().size() > 1 &&
-         peers.count_voters(is_earlier_leader) == 0;
+  return peers.count_voters(can_report) < 2 ||
+         (!raft_.has_quorum_log_space() &&
+          peers.count_voters([&](const Peer& peer) { return is_current(peer); }) < peers.get_quorum_size());
 }
 
 bool StateAuditor::is_check_due() const {
@@ -129,7 +159,7 @@ bool StateAuditor::is_check_due() const {
   if (peers.count_voters(has_vote) < 2) return false;
   const auto is_requested_after = [&](Index index) { return index != 0 && index >= check_.checkpoint_index; };
   const Nanoseconds interval_ns = std::clamp(kIntervalFactor * check_.duration_ns, kMinIntervalNs, kMaxIntervalNs);
-  return raft_.get_running_time_ns() - check_time_ns_ >= interval_ns || is_requested_after(wait_.applied_index) ||
+  return raft_.get_running_time_ns() - check_time_ns_ >= interval_ns || is_requested_after(get_awaited_index()) ||
          std::ranges::any_of(peers.get_others(), [&](const Peer* peer) {
            return is_requested_after(raft_.get_report(*peer).state.request_index & ~kCopiedStateFlag);
          });

@@ -36,14 +36,24 @@ class StateAuditor {
     Nanoseconds start_ns = 0;
     Nanoseconds request_ns = 0;  // When a download was last active.
     Nanoseconds checksum_duration_ns = 0;
-    bool has_backup = false;
+    Index checkpoint_index = 0;  // For backups: of the first checkpoint after applied_index, or 0.
   };
 
   void compare_checksum(const ResultProbe& own_probe);
   // `checksum_index` is that of this node's last state checksum.
-  void update_wait(Index applied_index, Index checksum_index);
+  void update_waits(Index applied_index, Index checksum_index);
+  void record_request(Wait& wait, StateCheckState::Downloads& downloads, Index applied_index) const;
+  // If `is_exempt`, `downloads` need no comparison.
+  void release_downloads(Wait& wait, StateCheckState::Downloads& downloads, Index checksum_index, bool is_exempt) const;
+  [[nodiscard]] bool has_timed_out(const Wait& wait) const;
+  // Returns 0 if no download waits.
+  [[nodiscard]] Index get_awaited_index() const {
+    return std::max(backup_wait_.applied_index, other_wait_.applied_index);
+  }
   // Returns false with a single voter, and under a leader or source of version 0.4.
   [[nodiscard]] bool can_request_check() const;
+  // Returns whether this node leads, and a comparison may need a voter that waits for its snapshot.
+  [[nodiscard]] bool needs_fetching_voter() const;
   // Returns the time since this node last had a leader, or as an observer, a source that was current.
   [[nodiscard]] Nanoseconds get_isolation_ns() const;
   // For a leader. Returns whether `peer` answers it, and does not fetch.
@@ -66,7 +76,8 @@ class StateAuditor {
   Nanoseconds check_time_ns_ = 0;   // When this node last started a comparison or applied a record.
   Nanoseconds leader_time_ns_ = 0;  // When it last knew a leader.
   Check check_;
-  Wait wait_;
+  Wait backup_wait_;
+  Wait other_wait_;
 };
 
 }  // namespace flatlog

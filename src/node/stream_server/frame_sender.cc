@@ -218,17 +218,21 @@ bool FrameSender::send_snapshot_data(const StreamRound& round, Consumer& consume
   MutableBytes payload = get_payload_buffer(consumer);
   payload = payload.first(std::min<std::uint64_t>(payload.size(), cursor.remaining_snapshot_bytes));
   const bool is_last_frame = payload.size() == cursor.remaining_snapshot_bytes;
-  StateCheckState& check = replica_.tasks.state_check;
+  const bool is_backup = (consumer.get_request().frame.reserved & kBackupRequestFlag) != 0;
+  StateCheckState::Downloads& check =
+      is_backup ? replica_.tasks.state_check.backups : replica_.tasks.state_check.others;
   const Index index = cursor.snapshot_reader->get_info().last_id.index;
   const bool repairs_rollback =
       consumer.is_node() && (consumer.get_request().frame.reserved & kRollbackRequestFlag) != 0;
+  bool is_outdated = false;
   if (consumer.get_request().salvages_snapshot == 0 && !repairs_rollback) {
     check.request_check(index);
     if (index > check.servable_index && check.is_disputed) {
       consumer.finish_with_error(round, DisconnectReason::kUnreadable);
       return true;
     }
-    const bool is_exempt = consumer.is_node() && round.now_ns < exemption_end_ns_;
+    const bool is_exempt =
+        consumer.is_node() && round.now_ns < exemption_end_ns_ && consumer.get_request().first_index > exemption_index_;
     if (index > check.servable_index && is_last_frame && !is_exempt) {
       cursor.has_awaited_check = true;
       consumer.send_heartbeat_if_due(round);
@@ -238,9 +242,13 @@ bool FrameSender::send_snapshot_data(const StreamRound& round, Consumer& consume
     if (consumer.is_node() && cursor.has_awaited_check && !is_exempt &&
         replica_.storage.get_snapshot_store().get_newest_info().last_id.index > index) {
       exemption_end_ns_ = round.now_ns + kExemptionDurationNs;
+      exemption_index_ = 0;  // It stays 0 if the read fails, because a save has overwritten the snapshot.
+      is_outdated = true;
     }
   }
   cursor.snapshot_reader->read_bytes(payload);
+  // While the log continues the snapshot, only a node that has installed it and needs another one is starved.
+  if (is_outdated && replica_.storage.get_statistics().first_retained_index <= index + 1) exemption_index_ = index;
   cursor.remaining_snapshot_bytes -= payload.size();
   send_buffer(round, consumer, StreamFrameType::kSnapshotData, payload.size());
   if (is_last_frame) consumer.finish_stream();

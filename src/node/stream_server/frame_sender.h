@@ -64,7 +64,9 @@ class FrameSender {
   RingCopy ring_copy_;
   CacheSlots node_slots_;
   CacheSlots subscriber_slots_;
-  Nanoseconds exemption_end_ns_ = 0;  // Until then, the downloads of nodes do not wait for the StateAuditor.
+  // Until this time, nodes that have the entries up to exemption_index_ do not wait for the StateAuditor.
+  Nanoseconds exemption_end_ns_ = 0;
+  Index exemption_index_ = 0;
 };
 
 }  // namespace flatlog

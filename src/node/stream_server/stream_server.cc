@@ -253,7 +253,8 @@ class LiveTask final : public ConsumerTask {
 
   void request_state_check(const StreamRound& round, Consumer& consumer) {
     if (!consumer.is_node()) return consumer.finish_with_error(round, DisconnectReason::kInvalidRequest);
-    get_replica().tasks.state_check.request_check(std::min(consumer.get_request().first_index, round.commit_index));
+    get_replica().tasks.state_check.others.request_check(
+        std::min(consumer.get_request().first_index, round.commit_index));
     consumer.send_heartbeat_if_due(round);
     consumer.finish_stream();
   }
@@ -368,8 +369,6 @@ class HistoryTask final : public ConsumerTask {
   Outcome serve_consumer(const StreamRound& round, Consumer& consumer) override {
     if (!consumer.poll_connection(round)) return consumer.is_finished() ? Outcome::kNeedsOtherTask : Outcome::kWaiting;
     if (consumer.is_snapshot_download()) {
-      if ((consumer.get_request().frame.reserved & kBackupRequestFlag) != 0)
-        get_replica().tasks.state_check.has_backup_request = true;
       return get_sender().send_from_snapshot(round, consumer) ? Outcome::kHasBacklog : Outcome::kWaiting;
     }
     if (consumer.is_salvage()) {

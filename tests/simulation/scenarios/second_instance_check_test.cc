@@ -1,6 +1,8 @@
 // State checks of a state machine without tables, whose second instance either saves or applies entries.
+#include "backup/snapshot_request.h"
 #include "simulation/scenarios/payment_scenario.h"
-#include "stream/entry_stream.h"
+#include "stream/remote_log.h"
+#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -63,22 +65,27 @@ class SecondInstanceCheckScenario : protected PaddingTypes, public PaymentScenar
   }
 
   // The first snapshot stays unconfirmed.
-  void begin_second_save() {
+  void complete_first_save() {
     const Index index = commit_checkpoint(1);
     for (const ReplicaId id : {1, 2, 3})
       wait_until("a snapshot is published", [&] { return get_node(id).get_status().snapshot_index >= index; });
+  }
+
+  void begin_second_save() {
+    complete_first_save();
     commit_checkpoint(1);
     for (const ReplicaId id : {1, 2, 3}) ASSERT_EQ(get_node(id).get_status().is_saving_snapshot, 1);
   }
 
   bool try_download_snapshot(ReplicaId id, bool is_backup) {
+    return try_download_with_options(
+        id, {.unavailable_timeout_ns = kSecond, .role = ReaderRole::kSubscriber, .is_backup = is_backup});
+  }
+
+  bool try_download_with_options(ReplicaId id, const EntryStreamOptions& options) {
     SimulatedCluster& cluster = get_cluster();
-    EntryStream stream(cluster.get_config(), cluster.get_admin_network(), cluster.get_admin_clock(),
-                       {.sources = get_subscriber_sources(cluster.get_config(), id, /*random_seed=*/1),
-                        .first_index = 1,
-                        .unavailable_timeout_ns = kSecond,
-                        .role = ReaderRole::kSubscriber,
-                        .is_backup = is_backup});
+    RemoteLog log(cluster.get_config(), cluster.get_admin_network(), cluster.get_admin_clock(), /*random_seed=*/1);
+    EntryStream stream = log.open_stream(options, id);
     const auto read_content = [](Term /*term*/, const SnapshotInfo& info, SnapshotInput& input) {
       std::vector<std::byte> content(info.size_bytes);
       input.read_bytes(content);
@@ -123,6 +130,64 @@ TEST_F(SecondInstanceCheckScenario, OtherDownloadsDoNotWaitForASave) {
   begin_second_save();
   EXPECT_TRUE(try_download_snapshot(2, /*is_backup=*/false));
   EXPECT_EQ(get_node(2).get_status().is_saving_snapshot, 1);
+}
+
+TEST_F(SecondInstanceCheckScenario, BackupDoesNotShareTheTimeoutOfAnotherDownload) {
+  start_with_values({0, 1, 0});
+  begin_second_save();
+  ASSERT_TRUE(try_download_snapshot(2, /*is_backup=*/false));
+  EXPECT_FALSE(try_download_snapshot(2, /*is_backup=*/true));
+  EXPECT_EQ(get_result_state(2), ResultState::kDiverged);
+}
+
+TEST_F(SecondInstanceCheckScenario, OtherDownloadDoesNotShareTheWaitOfABackup) {
+  start_with_values({0, 0, 0});
+  begin_second_save();
+  bool has_backup = false;
+  const Fiber backup(get_cluster().get_scheduler(), [&] { has_backup = try_download_snapshot(2, /*is_backup=*/true); });
+  get_cluster().advance_time(100 * kMillisecond);
+  EXPECT_TRUE(try_download_snapshot(2, /*is_backup=*/false));
+  EXPECT_EQ(get_node(2).get_status().is_saving_snapshot, 1);
+  wait_until("the backup ends", [&] { return has_backup; });
+}
+
+TEST_F(SecondInstanceCheckScenario, ArchiverDuringASaveGetsNoDivergedSnapshot) {
+  start_with_values({0, 1, 0});
+  begin_second_save();
+  const EntryStreamOptions options = make_archive_snapshot_options(1, kMaxIndex, kSecond);
+  EXPECT_FALSE(try_download_with_options(2, options));
+  EXPECT_TRUE(try_download_with_options(3, options));
+}
+
+TEST_F(SecondInstanceCheckScenario, BackupWaitsForASaveThatBeginsBeforeItsCheck) {
+  start_with_values({0, 1, 0});
+  complete_first_save();
+  SimulatedNetwork& network = get_cluster().get_network();
+  network.set_frame_filter([](HostId /*source*/, HostId /*destination*/, Bytes frame) {
+    return PeerMessageType{load_struct<FrameHeader>(frame).type} != PeerMessageType::kSettingsReport;
+  });
+  const Fiber save(get_cluster().get_scheduler(), [&] {
+    get_cluster().advance_time(200 * kMillisecond);
+    commit_checkpoint(1);
+    network.set_frame_filter([](HostId /*source*/, HostId /*destination*/, Bytes /*frame*/) { return true; });
+  });
+  EXPECT_FALSE(try_download_snapshot(2, /*is_backup=*/true));
+}
+
+TEST_F(SecondInstanceCheckScenario, KnownIssueBackupDoesNotWaitForTheSavesOfAllOtherVoters) {
+  start_with_values({0, 1, 0});
+  begin_second_save();
+  get_node(2).crash_process();
+  get_cluster().get_config().snapshot_bytes_per_s = kGibibyte;
+  get_node(2).start_process();
+  get_cluster().advance_time(kSecond);
+  check_known_issue(!try_download_snapshot(2, /*is_backup=*/true), "a backup gets a diverged snapshot");
+}
+
+TEST_F(SecondInstanceCheckScenario, KnownIssueSubscriberGetsADivergedSnapshotDuringASave) {
+  start_with_values({0, 1, 0});
+  begin_second_save();
+  check_known_issue(!try_download_snapshot(2, /*is_backup=*/false), "a subscriber gets a diverged snapshot");
 }
 
 TEST_F(SecondInstanceCheckScenario, DisputeIsInTheStatus) {

@@ -2,6 +2,7 @@
 #include "simulation/scenarios/payment_scenario.h"
 #include "simulation/scenarios/scenario.h"
 #include "stream/entry_stream.h"
+#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -9,13 +10,15 @@ namespace {
 constexpr Nanoseconds kCheckIntervalNs = 60 * kSecond;
 
 // Returns the checksum of its content. With a `pinned_id` of 0, the order of the nodes is a backup's.
-std::optional<std::uint64_t> try_download_from_cluster(SimulatedCluster& cluster, ReplicaId pinned_id) {
+std::optional<std::uint64_t> try_download_from_cluster(SimulatedCluster& cluster, ReplicaId pinned_id,
+                                                       bool is_backup = false) {
   const Config& config = cluster.get_config();
   EntryStream stream(config, cluster.get_admin_network(), cluster.get_admin_clock(),
                      {.sources = get_subscriber_sources(config, pinned_id, /*random_seed=*/1),
                       .first_index = 1,
                       .unavailable_timeout_ns = kSecond,
-                      .role = ReaderRole::kSubscriber});
+                      .role = ReaderRole::kSubscriber,
+                      .is_backup = is_backup});
   const auto read_content = [](Term /*term*/, const SnapshotInfo& info, SnapshotInput& input) {
     std::vector<std::byte> content(info.size_bytes);
     input.read_bytes(content);
@@ -224,6 +227,49 @@ TEST_F(StateCheckScenario, SubscriberStillWaitsAfterAnOutdatedDownload) {
   }
 }
 
+TEST_F(StateCheckScenario, SaveDuringASuccessfulRebuildDoesNotExemptTheNextOne) {
+  start_cluster({.replica_count = 3});
+  for (const ReplicaId id : {1, 2}) get_node(id).pause_task("image-collector", 1000 * kSecond);
+  const Nanoseconds election_timeout_ns = get_cluster().get_config().election_timeout_ns;
+  save_snapshots();
+  for (int count = 0; count < 3; ++count) {
+    crash_nodes({3});
+    get_node(3).replace_disk({});
+    start_nodes({3});
+    advance_time(10 * election_timeout_ns);
+    ASSERT_EQ(get_status(3).snapshot_index, 0) << count;
+    send_request(1, RequestType::kCheckpoint, view_bytes(CheckpointRequest{.saves_snapshot = 1}));
+    wait_until("replica 3 is rebuilt", [&] { return get_status(3).recovery_state == RecoveryState::kVerified; });
+    advance_time(30 * election_timeout_ns);
+    save_snapshots();
+  }
+}
+
+TEST_F(StateCheckScenario, BackupFromALeaderWaitsForVotersThatFetch) {
+  ClusterOptions options{.replica_count = 3};
+  options.config.segment_count = 200;
+  options.config.catch_up_bytes_per_s = kMebibyte;
+  start_with_flipped_bit(1, options);
+  save_snapshots();
+  crash_nodes({2});
+  commit_commands(2 * options.config.ring_size_bytes / 1000, 1000);
+  crash_nodes({3});
+  start_nodes({2});
+  wait_until("replica 2 fetches", [&] {
+    return std::ranges::any_of(get_status(1).peers,
+                               [](const PeerStatus& peer) { return peer.id == 2 && peer.is_catching_up != 0; });
+  });
+  EXPECT_FALSE(try_download_from_cluster(get_cluster(), 1, /*is_backup=*/true));
+}
+
+TEST_F(StateCheckScenario, KnownIssueLastSurvivorServesADivergedSnapshot) {
+  start_with_flipped_bit(2);
+  save_snapshots();
+  crash_nodes({1, 3});
+  check_known_issue(!try_download_from_cluster(get_cluster(), 2, /*is_backup=*/true),
+                    "a backup gets a diverged snapshot");
+}
+
 // The History fails if a node loads the snapshot with the flipped bit.
 class RebuildScenario : public MinorityScenario {};
 
@@ -371,6 +417,7 @@ TEST_F(CopiedStateScenario, CopyOfADivergedSnapshotDoesNotOutvoteTheThirdVoter) 
 
   get_node(3).start_process();
   get_cluster().advance_time(kSecond);
+  for (const ReplicaId id : {1, 2, 3}) EXPECT_EQ(get_node(id).get_details().has_independent_state, id != 2);
   save_snapshots();
   for (const ReplicaId id : {1, 2, 3}) {
     EXPECT_FALSE(try_download_from_cluster(get_cluster(), id)) << id;

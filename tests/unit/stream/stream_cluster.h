@@ -136,7 +136,9 @@ struct StreamNode final : FetchTarget {
         server(view, fetcher.get_offers()),
         needs_fetch(config.get_node(id).is_observer) {
     endpoint.start_listening();
-    tasks.state_check.servable_index = std::numeric_limits<Index>::max();  // There is no sequencer to confirm a state.
+    // There is no sequencer to confirm a state.
+    tasks.state_check.backups.servable_index = tasks.state_check.others.servable_index =
+        std::numeric_limits<Index>::max();
     auto named_tasks = server.get_tasks();
     named_tasks.emplace_back("fetcher", &fetcher);
     for (const auto& pair : named_tasks) {
