@@ -97,15 +97,22 @@ void Broker::serve_connection(service::ServiceConnection& connection) {
   const bool is_above_limit = ++client_count_ > kMaxClientConnectionCount;
   const auto decrement_count = [](std::atomic<std::size_t>* count) { --*count; };
   std::unique_ptr<std::atomic<std::size_t>, decltype(decrement_count)> client_slot(&client_count_);
-  BufferReservation request_reservation(buffer_budget_);
-  BufferReservation response_reservation(buffer_budget_);
+  BufferReservation request_reservation(request_budget_);
+  BufferReservation response_reservation(response_budget_);
   client.reserve_records = std::bind_front(&BufferReservation::reserve_records, &response_reservation);
   const auto receive_request = [&](Nanoseconds timeout_ns) {
     connection.set_timeout(timeout_ns);
     const std::size_t size_bytes = receive_size(connection, kMaxRequestBytes);
-    request_reservation.reserve_message(size_bytes);
     connection.set_timeout(std::min(timeout_ns, kTransferTimeoutNs));
-    return receive_message(connection, size_bytes);
+    // In parts, so that a request takes the budget only for the bytes that have arrived.
+    std::string message;
+    message.reserve(size_bytes);
+    while (message.size() < size_bytes) {
+      const std::size_t part_bytes = std::min(size_bytes - message.size(), BufferBudget::kUnreservedBytes / 2);
+      message += receive_message(connection, part_bytes);
+      request_reservation.reserve_message(message.size());
+    }
+    return message;
   };
   std::string message = receive_request(is_above_limit ? kPeerTimeoutNs : kIdleTimeoutNs);
   if (static_cast<ApiKey>(Reader(message).read_int16()) == ApiKey::kPollPeer) {

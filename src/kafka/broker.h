@@ -198,7 +198,8 @@ class Broker {
   BrokerOptions options_;
   const service::Transport& transport_;
   std::atomic<std::size_t> client_count_ = 0;
-  BufferBudget buffer_budget_;
+  BufferBudget request_budget_{BufferBudget::kRequestCapacityBytes};
+  BufferBudget response_budget_;
   OffsetStore offsets_;
   InstanceSet instances_;
   TopicApi topics_;

@@ -21,7 +21,7 @@ BufferReservation::~BufferReservation() {
 
 void BufferReservation::reserve_message(std::size_t size_bytes) {
   const std::scoped_lock lock(budget_.mutex_);
-  const std::size_t free_bytes = BufferBudget::kCapacityBytes - budget_.used_bytes_;
+  const std::size_t free_bytes = budget_.capacity_bytes_ - budget_.used_bytes_;
   if (size_bytes > BufferBudget::kUnreservedBytes + reserved_bytes_ + free_bytes) {
     throw ProtocolError(fmt::format("a message has size_bytes={}, but those of other connections leave free_bytes={}",
                                     size_bytes, free_bytes));

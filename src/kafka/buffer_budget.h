@@ -1,4 +1,4 @@
-// Bounds the memory of the requests and responses of all connections.
+// Bounds the memory of the requests or the responses of all connections.
 #pragma once
 
 #include <mutex>
@@ -11,12 +11,17 @@ class BufferBudget {
  public:
   // A message of this size needs no reservation, so slow connections cannot stop the others.
   static constexpr std::size_t kUnreservedBytes = 128 * kKibibyte;
-  // Fetches take only the first half, since other messages cannot be shortened.
+  // Of responses. Fetches take only the first half, since other messages cannot be shortened.
   static constexpr std::size_t kCapacityBytes = 256 * kMebibyte;
+  // Requests have a budget of their own, so that incomplete ones cannot stop responses, such as those to a peer.
+  static constexpr std::size_t kRequestCapacityBytes = 64 * kMebibyte;
+
+  explicit BufferBudget(std::size_t capacity_bytes = kCapacityBytes) : capacity_bytes_(capacity_bytes) {}
 
  private:
   friend class BufferReservation;
 
+  std::size_t capacity_bytes_;
   std::mutex mutex_;
   std::size_t used_bytes_ = 0;
 };

@@ -11,11 +11,13 @@ from pathlib import Path
 
 import pytest
 from event_instance import PARTITION_COUNT, TOPIC, execute_commands, make_deposits, read_records
+from kafka.protocol.admin import DescribeGroupsRequest
 from kafka.protocol.fetch import FetchRequest
 from kafka_connection import KafkaConnection
 from local_cluster import TIMEOUT_S, wait_until
 from test_history import run_history, start_history
 
+MAX_REQUEST_BYTES = 2 * 2**20
 # After the first line, each read of 512 bytes ends one byte after a complete field.
 SHORT_FIELDS = b"a:\r\n" * 16_000
 
@@ -99,6 +101,37 @@ def test_unread_fetches_shorten_later_ones_and_stop_no_consumer(start_cluster, c
     with contextlib.ExitStack() as cleanup:
         wait_until(lambda: instance.get_metrics()["events_connections"] == 0)
         assert start_fetch() == sizes_bytes[0]
+
+
+@pytest.mark.parametrize("sent_bytes", [1000, MAX_REQUEST_BYTES - 1])
+def test_incomplete_requests_take_no_memory_of_responses_and_only_their_own_size(start_cluster, create_instance,
+                                                                                 sent_bytes):
+    cluster = start_cluster()
+    instance = create_instance(cluster).start()
+    instance.wait_for_index(execute_commands(cluster, make_deposits(1000, user_data_bytes=400)))
+    with contextlib.ExitStack() as cleanup:
+        for _ in range(150):
+            connection = cleanup.enter_context(KafkaConnection(instance).check_access().socket)
+            with contextlib.suppress(ConnectionError):  # A request that exceeds the budget closes its connection.
+                connection.sendall(struct.pack(">i", MAX_REQUEST_BYTES) + bytes(sent_bytes))
+        partitions = [(index, 0, 2**20) for index in range(PARTITION_COUNT)]
+        response = KafkaConnection(instance).send_request(FetchRequest[4](-1, 0, 0, 2**22, 0, [(TOPIC, partitions)]))
+        assert sum(len(result[-1]) for result in response.topics[0][1]) > 2**19
+        if sent_bytes == 1000:
+            response = KafkaConnection(instance).send_request(DescribeGroupsRequest[0](["a" * 30_000] * 60))
+            assert len(response.groups) == 60
+
+
+def test_connections_share_few_malloc_arenas(start_cluster, create_instance):
+    instance = create_instance(start_cluster()).start().wait_for_index(1)
+    with contextlib.ExitStack() as cleanup:
+        for _ in range(40):
+            cleanup.enter_context(KafkaConnection(instance).check_access().socket)
+        maps = Path(f"/proc/{instance.process.pid}/maps").read_text()
+    # Each arena of glibc but the first has an aligned heap of 64 MiB, whose unused end is inaccessible.
+    heaps = re.findall(r"(?m)^(\w+)-(\w+) rw-p 0+ 00:00 0 *\n\2-(\w+) ---p", maps)
+    heap_count = sum(int(start, 16) % 2**26 == 0 and int(end, 16) - int(start, 16) == 2**26 for start, _, end in heaps)
+    assert heap_count <= 10  # 7 heaps, and other mappings that may look alike. The default on 2 cores gives 15.
 
 
 def test_retention_metrics_count_from_the_first_event(start_cluster, create_instance):

@@ -17,7 +17,8 @@ faults every page of every response.
 
 **Cost.** While slow consumers hold the budget, the others' fetches shrink to 112 KiB.
 
-**Test.** `BufferBudgetTest`, `test_unread_fetches_shorten_later_ones_and_stop_no_consumer`, `EventStoreTest.StoredEventsThatExceedOneReadAreIntact`.
+**Test.** `BufferBudgetTest`, `test_unread_fetches_shorten_later_ones_and_stop_no_consumer`, `EventStoreTest.StoredEventsThatExceedOneReadAreIntact`,
+`test_connections_share_few_malloc_arenas`.
 
 **Speed.** `scripts/measure_events.py --rate 306000 --duration-s 6 --lag`, three alternating runs on a shared machine with emulated storage (not durable).
 The last columns include the other changes since 0.4.0, such as background saves. Every run followed 300,000 entries/s.
