@@ -314,7 +314,7 @@ void InstanceSet::poll_peer(Peer& peer, const std::stop_token& stop_token) {
     // Version 0.4 sends no position.
     has_same_history =
         has_same_history || response.is_at_end() || check_history(peer, current_since_ns != 0, read_position(response));
-    if (has_same_history) offsets_.merge_offsets(offsets);
+    const bool is_merged = has_same_history && offsets_.merge_offsets(offsets);
     if (has_same_history && !end_offsets.empty()) {
       store_.lower_start_offsets(origin_index, end_offsets);
       has_end_offsets = true;
@@ -327,7 +327,7 @@ void InstanceSet::poll_peer(Peer& peer, const std::stop_token& stop_token) {
     peer.start_offsets = std::move(start_offsets);
     if (peer.request_time_ns >= resume_time_ns_) {
       peer.was_tried = true;
-      peer.was_merged = has_same_history;
+      peer.was_merged = is_merged;
     }
     if (!std::exchange(peer.is_reachable, true)) {
       log_message(LogLevel::kInfo, "peer {}:{} is available", peer.instance.address.get_host(),
@@ -335,7 +335,7 @@ void InstanceSet::poll_peer(Peer& peer, const std::stop_token& stop_token) {
     }
     lock.unlock();
     // Otherwise the next answer repeats the offsets.
-    if (!has_same_history) {
+    if (!is_merged) {
       std::this_thread::sleep_for(kRedialDelay);
     } else if (offsets_.wait_until_durable(offsets_.get_sequence(), kPollDurationNs)) {
       stored_sequence = sequence;

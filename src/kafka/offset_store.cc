@@ -20,6 +20,11 @@ std::size_t get_encoded_size(const CommittedOffset& offset) {
   return kFixedBytes + offset.group_id.size() + offset.metadata.size();
 }
 
+// Returns its part of OffsetStore::get_size_bytes.
+std::size_t get_counted_size(const CommittedOffset& offset) {
+  return offset.offset == kNoOffset ? 0 : get_encoded_size(offset);
+}
+
 std::int64_t compute_file_checksum(std::string_view content) {
   return static_cast<std::int64_t>(compute_checksum(events::view_text(content), kFormatVersion));
 }
@@ -107,9 +112,9 @@ bool OffsetStore::commit_offsets(std::vector<CommittedOffset> offsets, Index log
     if (const auto record = records_.find({offset.group_id, offset.partition}); record != records_.end()) {
       const CommittedOffset& previous = record->second.offset;
       order_after_commit(offset, previous);
-      if (previous.offset != kNoOffset) replaced_bytes = get_encoded_size(previous);
+      replaced_bytes = get_counted_size(previous);
     }
-    if (offset.offset != kNoOffset) added_bytes += std::max(get_encoded_size(offset), replaced_bytes) - replaced_bytes;
+    added_bytes += std::max(get_counted_size(offset), replaced_bytes) - replaced_bytes;
   }
   if (added_bytes != 0 && size_bytes_ + added_bytes > kMaxOffsetStoreBytes) return false;
   const std::uint64_t previous_sequence = sequence_;
@@ -118,11 +123,18 @@ bool OffsetStore::commit_offsets(std::vector<CommittedOffset> offsets, Index log
   return true;
 }
 
-void OffsetStore::merge_offsets(const std::vector<CommittedOffset>& offsets) {
+bool OffsetStore::merge_offsets(const std::vector<CommittedOffset>& offsets) {
   const std::scoped_lock lock(mutex_);
+  bool is_complete = true;
   for (const CommittedOffset& offset : offsets) {
     const auto record = records_.find({offset.group_id, offset.partition});
     if (record != records_.end() && !is_later_commit(offset, record->second.offset)) continue;
+    const std::size_t replaced_bytes = record != records_.end() ? get_counted_size(record->second.offset) : 0;
+    if (get_counted_size(offset) > replaced_bytes &&
+        size_bytes_ - replaced_bytes + get_counted_size(offset) > kMaxMergedOffsetBytes) {
+      is_complete = false;
+      continue;
+    }
     store_offset(offset);
     if (offset.offset != kNoOffset) {
       merged_group_ids_.insert(offset.group_id);
@@ -131,6 +143,7 @@ void OffsetStore::merge_offsets(const std::vector<CommittedOffset>& offsets) {
     }
   }
   if (size_bytes_ + deletion_bytes_ > kMaxOffsetStoreBytes) discard_deletions(kNoDeadline, sequence_);
+  return is_complete;
 }
 
 std::set<std::string> OffsetStore::take_merged_group_ids() {

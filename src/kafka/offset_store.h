@@ -15,8 +15,10 @@ namespace flatlog::kafka {
 inline constexpr std::int64_t kNoOffset = -1;
 inline constexpr std::size_t kMaxOffsetMetadataBytes = 4096;
 inline constexpr std::size_t kMaxOffsetStoreBytes = 8 * kMebibyte;
-// Of the file and of an answer to a peer. Instances that cannot reach each other each accept kMaxOffsetStoreBytes, and
-// a merge keeps the union, since a group without its offset would skip events.
+// Instances that cannot reach each other each accept kMaxOffsetStoreBytes, and a merge keeps the union, since a group
+// without its offset would skip events.
+inline constexpr std::size_t kMaxMergedOffsetBytes = 4 * kMaxOffsetStoreBytes;
+// Of the file and of an answer to a peer.
 inline constexpr std::size_t kMaxEncodedOffsetBytes = 128 * kMebibyte;
 
 // The certificate that made a commit.
@@ -51,8 +53,8 @@ class OffsetStore {
 
   // Orders them at `log_index`. Returns false, and changes nothing, if they could exceed kMaxOffsetStoreBytes.
   [[nodiscard]] bool commit_offsets(std::vector<CommittedOffset> offsets, Index log_index);
-  // Keeps those that win over the stored one.
-  void merge_offsets(const std::vector<CommittedOffset>& offsets);
+  // Keeps those that win over the stored one. Returns false if it omits some that would exceed kMaxMergedOffsetBytes.
+  bool merge_offsets(const std::vector<CommittedOffset>& offsets);
   // Returns the groups that merge_offsets has changed since the last call.
   [[nodiscard]] std::set<std::string> take_merged_group_ids();
 

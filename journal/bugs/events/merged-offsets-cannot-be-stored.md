@@ -9,4 +9,7 @@
 **Fix.** Both may have 128 MiB. The union stays bounded, since no instance accepts a new offset above 8 MiB. Dropping merged offsets instead would
 make their groups skip events.
 
-**Test.** `OffsetStoreTest.MergeAboveTheLimitIsStoredAndRefusesOnlyNewOffsets`.
+**A later review** found that the union is not bounded: a full store discards its deletions, so each further partition can add 8 MiB. A merge now omits
+what would exceed 32 MiB. The instance then neither acknowledges the peer's offsets nor asserts that a group has none.
+
+**Tests.** `OffsetStoreTest.MergeAboveTheLimitIsStoredAndRefusesOnlyNewOffsets`, `MergeReportsTheOffsetsThatItHasNoSpaceFor`.

@@ -42,6 +42,22 @@ TEST_F(OffsetStoreTest, MergeAboveTheLimitIsStoredAndRefusesOnlyNewOffsets) {
   EXPECT_TRUE(store_.commit_offsets({{"0", 0, 2}}, 1));
 }
 
+TEST_F(OffsetStoreTest, MergeReportsTheOffsetsThatItHasNoSpaceFor) {
+  std::vector<CommittedOffset> offsets;
+  while (offsets.size() * kMaxOffsetMetadataBytes < kMaxMergedOffsetBytes) {
+    offsets.push_back({std::to_string(offsets.size()), 0, 1, std::string(kMaxOffsetMetadataBytes, 'a')});
+  }
+  EXPECT_FALSE(store_.merge_offsets(offsets));
+  EXPECT_LE(store_.get_size_bytes(), kMaxMergedOffsetBytes);
+  EXPECT_TRUE(store_.list_offsets(offsets.back().group_id).empty());
+
+  offsets.front().offset = offsets.front().version = 2;
+  EXPECT_TRUE(
+      store_.merge_offsets({offsets.front(), {"1", 0, kNoOffset, "", 2}, {"2", 0, kNoOffset, "", 2}, offsets.back()}));
+  EXPECT_EQ(store_.list_offsets("0").at(0).offset, 2);
+  EXPECT_EQ(store_.list_offsets(offsets.back().group_id).size(), 1U);
+}
+
 TEST_F(OffsetStoreTest, LogOrdersConcurrentCommitsBeforeTheWallClock) {
   const Nanoseconds future_ns = LinuxClock().get_wall_ns() + (3600 * kSecond);
   const auto merge_offset = [&](std::int64_t offset, Nanoseconds version, Index log_index) {
