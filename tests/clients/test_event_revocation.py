@@ -1,6 +1,7 @@
 """An event server after changes of the certificates that it cannot read in the log."""
 
 import shutil
+import signal
 import socket
 import ssl
 import subprocess
@@ -69,6 +70,16 @@ def test_revoked_instance_serves_nobody_while_no_voter_answers(instance, tmp_pat
     while time.monotonic() < deadline_s:
         assert not is_served(instance, context)
         time.sleep(0.1)
+
+
+# Not strict: a starved test may connect only after the timeout.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="it waits for a voter that may report its revocation")
+def test_restarted_instance_serves_at_once_while_all_voters_are_silent(instance):
+    context = create_context(instance, "reports")
+    wait_until(lambda: is_served(instance, context))
+    instance.stop()
+    instance.cluster.send_signal(instance.cluster.voter_ids, signal.SIGSTOP)
+    assert is_served(start_history(instance), context)
 
 
 def test_removal_of_the_ca_closes_open_connections(instance):

@@ -13,10 +13,9 @@ files of `history/` within seven eighths of the volume. An explicit `--retention
 Indexing waits while a compaction runs and the index exceeds two fifths of the volume. A compaction uses up to four threads.
 
 **Failed attempt.** Without those two the case passed, but at a load average of 70 the compactions were slower than the insertions. After 260 s the index
-had 3,232 MiB and the events 193 MiB. With them, on an equally loaded machine, the events kept at least 1,460 MiB. No test in the suite covers the wait,
-which needs gigabytes of index.
+had 3,232 MiB and the events 193 MiB. With them, on an equally loaded machine, the events kept at least 1,460 MiB.
 
 **Rejected.** Deleting events when the free space is low would let any other program's files delete them. Counting the index toward the half would
 delete events that fit.
 
-**Test.** `EventStoreTest.DefaultRetentionLeavesSpaceForTheIndex`.
+**Tests.** `EventStoreTest.DefaultRetentionLeavesSpaceForTheIndex`, `HistoryIndexTest.IndexAboveItsPartOfTheVolumeWaitsForARunningCompaction`.

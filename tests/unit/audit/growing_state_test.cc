@@ -2,12 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include "base/units.h"
 #include "session/snapshot_buffer.h"
+#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
 
-class SizedStateMachine final : public StateMachine {
+class SizedStateMachine : public StateMachine {
  public:
   explicit SizedStateMachine(std::uint64_t max_rows) : max_rows_(max_rows) {}
 
@@ -20,6 +22,30 @@ class SizedStateMachine final : public StateMachine {
 
  private:
   std::uint64_t max_rows_;
+};
+
+// Its snapshot has kChunkCount chunks. A copy needs memory for each that is saved and not yet loaded.
+class ChunkStateMachine final : public SizedStateMachine {
+ public:
+  static constexpr int kChunkCount = 64;
+
+  ChunkStateMachine(std::uint64_t max_rows, std::atomic<int>& buffered_count, int& max_buffered_count)
+      : SizedStateMachine(max_rows), buffered_count_(buffered_count), max_buffered_count_(max_buffered_count) {}
+
+  void save_snapshot(SnapshotOutput& output) const override {
+    for (int count = 0; count < kChunkCount; ++count) {
+      output.write_bytes(chunk_);
+      max_buffered_count_ = std::max(max_buffered_count_, ++buffered_count_);
+    }
+  }
+  void load_snapshot(SnapshotInput& input) override {
+    for (int count = 0; count < kChunkCount; ++count, --buffered_count_) input.read_bytes(chunk_);
+  }
+
+ private:
+  std::vector<std::byte> chunk_{256 * kKibibyte};
+  std::atomic<int>& buffered_count_;
+  int& max_buffered_count_;
 };
 
 struct GrowingStateTest : testing::Test {
@@ -60,6 +86,23 @@ TEST_F(GrowingStateTest, LoadsASnapshotWithAFullRevocationList) {
     apply_entry(encode_operator_record(CertificateStamp{number, 1}));
   ASSERT_EQ(origin.get_operator_records().get_revocations().size(), kMaxRevocations);
   expect_snapshot_loads(GrowingState(type));
+}
+
+TEST_F(GrowingStateTest, KnownIssueCapacityIncreaseWithoutTablesBuffersNoWholeSnapshot) {
+  std::atomic<int> buffered_count = 0;
+  int max_buffered_count = 0;
+  type.capacity_names = {"max_rows"};
+  type.create = [&](const StateMachineOptions& values, std::pmr::memory_resource& /*memory*/) {
+    return std::make_unique<ChunkStateMachine>(values.at("max_rows"), buffered_count, max_buffered_count);
+  };
+  GrowingState copy(type);
+  ClusterSettings settings = origin.get_local_settings();
+  for (const Index index : {1, 2}) {
+    ++settings.state_machine.capacities[0];
+    copy.apply_entry({{.index = index, .term = 1, .type = EntryType::kSettings}, view_bytes(settings)});
+  }
+  ASSERT_GT(max_buffered_count, 0);
+  check_known_issue(max_buffered_count < ChunkStateMachine::kChunkCount, "the whole snapshot is in memory");
 }
 
 }  // namespace
