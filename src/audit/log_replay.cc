@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/logging.h"
 #include "config/config_file.h"
 #include "session/snapshot_buffer.h"
 #include "stream/restored_index.h"
@@ -163,7 +164,23 @@ void LogReplay::load_snapshot() {
   is_started_ = true;
 }
 
+Bytes LogReplay::read_fallback_entries() {
+  Bytes entries;
+  try {
+    if (get_applied_index() < start_index_ && std::filesystem::exists(fallback_directory_)) {
+      if (!fallback_stream_) fallback_stream_.emplace(std::vector{fallback_directory_});
+      entries = fallback_stream_->read_entries(get_state().get_applied_id(), start_index_);
+    }
+  } catch (const Error& error) {
+    log_message(LogLevel::kWarning, "cannot read entry {} from {}: {}", get_applied_index() + 1,
+                fallback_directory_.native(), error.what());
+  }
+  if (entries.empty()) fallback_stream_.reset();
+  return entries;
+}
+
 Bytes LogReplay::read_entries(Nanoseconds timeout_ns) {
+  if (fallback_stream_) return read_fallback_entries();
   if (stream_->get_status().previous.index != get_applied_index())
     stream_->seek_after_entry(get_state().get_applied_id());
   try {
@@ -217,9 +234,12 @@ bool LogReplay::select_newer_snapshot(Index first_available_index, Nanoseconds r
 
 // Reports the lowest index whose result the nodes or archives can supply: the one after their oldest usable snapshot.
 void LogReplay::handle_not_retained(const IndexNotRetained& cause) {
-  if (fallback_snapshot_ && fallback_snapshot_->base_index > get_applied_index()) {
-    return load_snapshot_file(*fallback_snapshot_, [&](SnapshotInput& content) { state_.load_snapshot(content); });
+  const bool loads_snapshot = fallback_snapshot_ && fallback_snapshot_->base_index > get_applied_index();
+  if (loads_snapshot) {
+    load_snapshot_file(*fallback_snapshot_, [&](SnapshotInput& content) { state_.load_snapshot(content); });
   }
+  // The next call of read_entries reads these entries again.
+  if (!read_fallback_entries().empty() || loads_snapshot) return;
   const Index min_index = std::max<Index>(cause.get_first_available_index(), 2) - 1;
   Index snapshot_index =
       archive_ ? archive_->find_snapshot_above(std::max(start_index_, get_applied_index())) : kMaxIndex;

@@ -36,8 +36,12 @@ class LogReplay {
   // Makes apply_entries throw IndexNotRetained before its first entry, unless the current nodes have the entry after
   // start_index, or the archives end within their logs. A stale node may have older entries that no node continues.
   void require_current_start() { requires_current_start_ = true; }
-  // A snapshot at or below start_index, for the case that no node or archive has a usable one.
-  void set_fallback_snapshot(std::optional<ArchiveFileName> name) { fallback_snapshot_ = std::move(name); }
+  // A snapshot at or below start_index, and an archive directory that may have the entries from there to start_index,
+  // for the case that the source lacks them.
+  void set_fallback(std::optional<ArchiveFileName> snapshot, std::filesystem::path entry_directory) {
+    fallback_snapshot_ = std::move(snapshot);
+    fallback_directory_ = std::move(entry_directory);
+  }
 
   // Applies the entries that arrive within `timeout_ns`, and calls `on_applied` after each. Their payloads are
   // valid until the next call. Before the first entry, it loads a snapshot at or below start_index. Returns whether
@@ -78,13 +82,15 @@ class LogReplay {
   bool wait_for_task(Nanoseconds timeout_ns);
   void load_snapshot();
   Bytes read_entries(Nanoseconds timeout_ns);
+  // Returns the next entries of fallback_directory_. Closes fallback_stream_ if there are none, and logs damage.
+  Bytes read_fallback_entries();
   // A node may serve a snapshot whose next entries all nodes have recycled. Returns whether some node or archive has
   // a newer one at or below start_index, which the next call of apply_entries then loads.
   bool select_newer_snapshot(Index first_available_index, Nanoseconds retention_timeout_ns);
   [[nodiscard]] Index get_next_result_index() const { return std::max(start_index_, get_applied_index()) + 1; }
   // Whether the snapshot at `snapshot_index` is the one of a restore up to get_next_result_index() - 1.
   [[nodiscard]] bool is_restored_snapshot(Index snapshot_index) const;
-  // Throws, unless the fallback snapshot is newer than the state, start_index is the index from which this cluster was
+  // Throws, unless the fallback advances the state, start_index is the index from which this cluster was
   // restored, or a later start is allowed.
   void handle_not_retained(const IndexNotRetained& cause);
   // The same, where `snapshot_index` is of the oldest snapshot from which the replay could continue.
@@ -97,6 +103,8 @@ class LogReplay {
   const ArchiveReader* archive_ = access_.get_archive();
   std::unique_ptr<BackgroundStream> stream_;  // Its thread is stopped before each other use of access_.
   std::optional<ArchiveFileName> fallback_snapshot_;
+  std::filesystem::path fallback_directory_;
+  std::optional<ArchiveStream> fallback_stream_;  // While it supplies the entries.
   Index min_snapshot_index_ = 1;
   Index start_index_ = 0;
   Index last_index_ = kMaxIndex;

@@ -11,10 +11,10 @@ namespace flatlog::events {
 namespace {
 
 constexpr std::uint64_t kSavesPerLog = 8;
+constexpr std::uint64_t kSavesPerVolume = 64;            // The entries between two saves are on that volume.
 constexpr std::uint64_t kLogBlockBytes = 4 * kKibibyte;  // A node pads each write of its log to whole blocks.
 constexpr Index kEntriesPerCollection = 64;
-constexpr std::uint64_t kSpaceCheckIntervalBytes = 4 * kMebibyte;
-constexpr std::uint64_t kMinFreeBytes = 64 * kMebibyte;
+constexpr std::uint64_t kSpaceCheckIntervalBytes = kMebibyte;
 constexpr auto kPollInterval = std::chrono::milliseconds(10);
 
 void check_stop(const std::stop_token& stop_token) {
@@ -32,8 +32,7 @@ class GuardedOutput final : public SnapshotOutput {
     size_bytes_ += bytes.size();
     if (size_bytes_ >= next_check_bytes_) {
       next_check_bytes_ = size_bytes_ + kSpaceCheckIntervalBytes;
-      const std::uint64_t free_bytes = std::filesystem::space(directory_).available;
-      if (free_bytes < size_bytes_ + kMinFreeBytes) throw_error("the volume has only free_bytes={}", free_bytes);
+      check_free_space(directory_, size_bytes_);
     }
     output_.write_bytes(bytes);
   }
@@ -120,7 +119,8 @@ class BackgroundSaver::Save {
 
 BackgroundSaver::BackgroundSaver(const Config& config, const EventStore& store, bool has_current_snapshot)
     : store_(store),
-      min_interval_bytes_(std::uint64_t{config.segment_count} * config.segment_size_bytes / kSavesPerLog),
+      min_interval_bytes_(std::min(std::uint64_t{config.segment_count} * config.segment_size_bytes / kSavesPerLog,
+                                   std::filesystem::space(store.get_directory()).capacity / kSavesPerVolume)),
       interval_bytes_(min_interval_bytes_),
       log_bytes_(has_current_snapshot ? 0 : interval_bytes_) {}
 

@@ -46,7 +46,8 @@ EventFollower::~EventFollower() {
 
 void EventFollower::start_replay() {
   replay_.emplace(source_, publisher_.get_type(), PageSize::kHuge).set_range(start_index_, kMaxIndex);
-  replay_->set_fallback_snapshot(find_saved_state(store_.get_directory(), start_index_));
+  replay_->set_fallback(find_saved_state(store_.get_directory(), start_index_),
+                        get_entry_directory(store_.get_directory()));
   if (may_skip_entries_) replay_->require_current_start();
 }
 
@@ -54,7 +55,11 @@ void EventFollower::follow_log(Nanoseconds timeout_ns) {
   store_.check_writer();
   const auto prepare_entry = [this](const Entry& entry) {
     if (!builder_) join_store();
-    if (saver_) saver_->prepare_entry(entry);
+    if (saver_) {
+      saver_->prepare_entry(entry);
+      if (entries_.bytes.empty()) entries_.previous_id = replay_->get_state().get_applied_id();
+      entries_.append_entry(entry);
+    }
     if (replay_->get_state().executes_command(entry.header)) {
       publisher_.prepare_command(replay_->get_state().get_state_machine(), entry.payload);
     }
@@ -124,8 +129,8 @@ void EventFollower::publish_entry(const Entry& entry) {
 
 void EventFollower::append_blocks() {
   if (builder_->has_entries()) {
-    held_bytes_ += builder_->get_size_bytes();
-    held_blocks_.push_back({builder_->take_block()});
+    held_bytes_ += builder_->get_size_bytes() + entries_.bytes.size();
+    held_blocks_.push_back({builder_->take_block(), std::exchange(entries_, {})});
   }
   const ReplicatedState& state = replay_->get_state();
   const ResultChecker& checker = state.get_result_checker();
@@ -138,8 +143,8 @@ void EventFollower::append_blocks() {
          (held_blocks_.front().block.header.last.index <= confirmed_index_ || held_bytes_ > kMaxHeldBytes)) {
     HeldBlock held = std::move(held_blocks_.front());
     held_blocks_.pop_front();
-    held_bytes_ -= held.block.header.count_bytes();
-    store_.append_block(std::move(held.block));
+    held_bytes_ -= held.block.header.count_bytes() + held.entries.bytes.size();
+    store_.append_block(std::move(held.block), std::move(held.entries));
     if (held.up_to_date_time_ns != 0) store_.set_up_to_date_time_ns(held.up_to_date_time_ns);
   }
 }

@@ -33,6 +33,7 @@ class EventFollower {
  private:
   struct HeldBlock {
     EventBlock block;
+    EntryBatch entries;
     Nanoseconds up_to_date_time_ns = 0;  // That the store has with it, or 0.
   };
 
@@ -51,6 +52,7 @@ class EventFollower {
   Index start_index_;
   std::optional<LogReplay> replay_;
   std::optional<BlockBuilder> builder_;  // Set by join_store.
+  EntryBatch entries_;                   // Those of builder_, if there is a saver_.
   bool needs_confirmation_;
   std::deque<HeldBlock> held_blocks_;
   std::uint64_t held_bytes_ = 0;

@@ -201,7 +201,7 @@ void EventStore::add_segment(const BlockHeader& header) {
   segments_.push_back(std::move(segment));
 }
 
-void EventStore::append_block(EventBlock block) {
+void EventStore::append_block(EventBlock block, EntryBatch entries) {
   std::unique_lock lock(mutex_);
   progress_condition_.wait(lock, [&] { return pending_memory_bytes_ < kMaxPendingMemoryBytes || writer_failure_; });
   if (writer_failure_) std::rethrow_exception(writer_failure_);
@@ -214,7 +214,8 @@ void EventStore::append_block(EventBlock block) {
     pending_memory_bytes_ -= pending_blocks_.back()->get_memory_bytes();
     pending_blocks_.pop_back();
   }
-  pending_memory_bytes_ += block.get_memory_bytes();
+  pending_memory_bytes_ += block.get_memory_bytes() + entries.get_memory_bytes();
+  if (!entries.bytes.empty()) pending_batches_.push_back(std::move(entries));
   pending_blocks_.push_back(std::make_shared<const EventBlock>(std::move(block)));
   const bool is_block_full = pending_bytes_ >= kMinBlockBytes;
   lock.unlock();
@@ -275,8 +276,12 @@ void EventStore::write_pending_blocks() {
     memory_bytes += (*block)->get_memory_bytes();
   }
   writing_block_count_ = blocks.size();
+  std::vector<EntryBatch> batches = std::exchange(pending_batches_, {});
   lock.unlock();
   if (blocks.empty()) return;
+  entry_writer_.write_batches(batches);
+  for (const EntryBatch& batch : batches) memory_bytes += batch.get_memory_bytes();
+  batches.clear();
   EventSegment& segment = *segments_.back();
   const std::uint64_t previous_size_bytes = segment.get_size_bytes();
   segment.append_blocks(blocks);

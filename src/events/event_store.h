@@ -9,6 +9,7 @@
 
 #include "base/units.h"
 #include "events/event_segment.h"
+#include "events/saved_entries.h"
 #include "events/stream_origin.h"
 
 namespace flatlog::events {
@@ -60,7 +61,8 @@ class EventStore {
   // Durably sets the entry after which a new store's events start.
   void start_stream(const EntryPosition& position);
   // Waits while too many bytes are unwritten. Throws the error that has stopped the writer, as do the next two.
-  void append_block(EventBlock block);
+  // `entries`, if any, are those of `block`, and become durable before it.
+  void append_block(EventBlock block, EntryBatch entries = {});
   // Returns once all appended blocks are durable, and the retention has been applied. For the appending thread.
   void flush_blocks();
   void check_writer() const;
@@ -127,6 +129,7 @@ class EventStore {
   std::uint64_t max_bytes_with_index_ = 0;  // 0 unless the retention is the default.
   Nanoseconds next_index_check_time_ns_ = 0;
   std::atomic<std::uint64_t> max_stored_bytes_ = 0;
+  EntryWriter entry_writer_{options_.directory, options_.cluster_id};
 
   mutable std::mutex mutex_;
   mutable std::condition_variable append_condition_;
@@ -134,6 +137,7 @@ class EventStore {
   std::condition_variable progress_condition_;  // The writer has finished a pass, or failed.
   std::deque<std::shared_ptr<EventSegment>> segments_;
   std::deque<std::shared_ptr<const EventBlock>> pending_blocks_;
+  std::vector<EntryBatch> pending_batches_;
   BlockHeader durable_header_;
   StreamOrigin origin_;
   bool is_origin_unsaved_ = false;

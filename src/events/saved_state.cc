@@ -1,10 +1,14 @@
 #include "events/saved_state.h"
 
 #include "base/logging.h"
+#include "events/saved_entries.h"
 #include "session/checksum_output.h"
 
 namespace flatlog::events {
 namespace {
+
+constexpr std::uint64_t kReservedBytes = 64 * kMebibyte;
+constexpr std::uint64_t kMinReservesPerVolume = 16;
 
 class FileOutput final : public SnapshotOutput {
  public:
@@ -24,6 +28,13 @@ class FileOutput final : public SnapshotOutput {
 
 }  // namespace
 
+void check_free_space(const std::filesystem::path& directory, std::uint64_t size_bytes) {
+  const std::filesystem::space_info space = std::filesystem::space(directory);
+  if (space.available < size_bytes + std::min(kReservedBytes, space.capacity / kMinReservesPerVolume)) {
+    throw_error("the volume has only free_bytes={} for size_bytes={}", space.available, size_bytes);
+  }
+}
+
 void replace_saved_state(const std::filesystem::path& directory, ClusterId cluster_id, std::string_view state_machine,
                          const EntryId& last_id, const std::function<void(SnapshotOutput&)>& write_content) try {
   const std::vector<ArchiveFileName> previous_names = list_archive_files(directory, ArchiveFileType::kSnapshot);
@@ -37,6 +48,7 @@ void replace_saved_state(const std::filesystem::path& directory, ClusterId clust
   for (const ArchiveFileName& name : previous_names) {
     if (name.base_index != last_id.index) std::filesystem::remove(name.path);
   }
+  remove_saved_entries(directory, last_id.index);
 } catch (const std::exception&) {
   remove_unpublished_file(directory);
   throw;

@@ -2,6 +2,7 @@
 
 import contextlib
 import datetime
+import http.client
 import json
 import re
 import subprocess
@@ -87,6 +88,64 @@ def test_killed_instance_continues_without_a_snapshot_of_the_cluster(start_clust
     last_index = commit_batch(cluster)
     records = read_records(instance.start().wait_for_index(last_index))
     assert records == read_records(reference.wait_for_index(last_index))
+
+
+def test_killed_instance_continues_although_the_entries_after_its_snapshot_are_recycled(start_cluster, create_instance):
+    def block_saves():
+        """A save cannot create its temporary file, and a start cannot remove a directory that has content."""
+        with contextlib.suppress(FileExistsError, NotADirectoryError):
+            (instance.directory / "incomplete.tmp/content").mkdir(parents=True)
+            return True
+
+    cluster = start_cluster(segment_count=16)
+    instance, reference = (create_instance(cluster).start().wait_for_index(1) for _ in range(2))
+    while not any(int(path.stem) > BATCH_SIZE for path in instance.directory.glob("*.snapshot")):
+        for running_instance in (instance, reference):
+            running_instance.wait_for_index(commit_batch(cluster), "events_durable_index")
+    wait_until(block_saves)
+    saved_index = max(int(path.stem) for path in instance.directory.glob("*.snapshot"))
+    for _ in range(16):  # Above 4 segments.
+        reference.wait_for_index(kill_index := commit_batch(cluster))
+    instance.wait_for_index(kill_index, "events_durable_index").kill()
+    while read_entry(cluster, saved_index + BATCH_SIZE).returncode == 0:
+        reference.wait_for_index(commit_batch(cluster))
+    create_snapshots(cluster)
+    assert read_entry(cluster, kill_index, "--results").returncode == 3
+
+    entry_directory = instance.directory / "entries"
+    contents = {path: path.read_bytes() for path in entry_directory.iterdir()}
+    for path, content in contents.items():
+        path.write_bytes(content[:1000])
+    failure = instance.run_until_failure()
+    assert failure.returncode == 3 and f"from {entry_directory}" in failure.stderr
+    for path, content in contents.items():
+        path.write_bytes(content)
+
+    for _ in range(2):  # The second start reads the entries of two processes.
+        last_index = execute_commands(cluster, make_deposits(100))
+        instance.start().wait_for_index(last_index, "events_durable_index")
+        assert read_records(instance) == read_records(reference.wait_for_index(last_index))
+        instance.kill()
+        create_snapshots(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither the instance nor a node has an earlier state")
+def test_instance_that_is_killed_during_its_first_save_continues(start_cluster, create_instance):
+    def has_continued():
+        with contextlib.suppress(OSError, http.client.HTTPException):  # It may exit during a request.
+            return instance.get_metrics().get("events_last_index", 0) >= last_index
+
+    cluster = start_cluster()
+    wrap_log(cluster)
+    kill_index = commit_batch(cluster)
+    instance = create_instance(cluster).start(f"--from={kill_index}").wait_for_index(kill_index, "events_durable_index")
+    instance.kill()
+    for path in instance.directory.glob("*.snapshot"):
+        path.unlink()
+    create_snapshots(cluster)
+    last_index = commit_batch(cluster)
+    instance.start()
+    wait_until(has_continued)
 
 
 def test_killed_instance_continues_although_max_replay_entries_is_exceeded(start_cluster, create_instance):

@@ -1,12 +1,14 @@
-"""The history index on a small volume."""
+"""An event server on a small volume."""
 
 import itertools
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
-from event_instance import execute_commands
+from event_instance import execute_commands, make_deposits
 from flatlog import card
+from local_cluster import wait_until
 from test_history import read_history
 
 VOLUME_BYTES = 64 * 2**20
@@ -21,7 +23,8 @@ def make_holds(first_id):
                                              currency=840)) for number in range(first_id, first_id + BATCH_SIZE)]
 
 
-def test_index_is_compacted_before_it_fills_the_volume(start_cluster, create_instance):
+@pytest.fixture
+def instance(start_cluster, create_instance):
     instance = create_instance(start_cluster())
     instance.directory.mkdir()
     mount_command = [*UNSHARE_COMMAND, "sh", "-c", f'mount -t tmpfs -o size={VOLUME_BYTES} tmpfs "$0" && exec "$@"',
@@ -30,8 +33,20 @@ def test_index_is_compacted_before_it_fills_the_volume(start_cluster, create_ins
         pytest.skip("this host does not allow mounts in a namespace")
     command = instance.get_command("--http-address", instance.http_address, "--retention-mib", 8)
     instance.process = subprocess.Popen([*mount_command, *command])
-    instance.wait_for_index(1)
+    return instance.wait_for_index(1)
 
+
+def test_state_is_saved_and_the_entries_before_it_are_deleted(instance):
+    def has_saved(min_index):
+        instance.wait_for_index(execute_commands(instance.cluster, make_deposits(500, 472)), "events_durable_index")
+        return any(int(path.stem) >= min_index for path in directory.glob("*.snapshot"))
+
+    directory = Path(f"/proc/{instance.process.pid}/root{instance.directory}")
+    wait_until(lambda: has_saved(1000))
+    wait_until(lambda: min(int(path.stem) for path in directory.glob("entries/*.entries")) > 1)
+
+
+def test_index_is_compacted_before_it_fills_the_volume(instance):
     # Only a compaction shrinks the index. Without one, the volume fills up and a wait fails.
     previous_size_bytes = 0
     for first_id in itertools.count(1, BATCH_SIZE):

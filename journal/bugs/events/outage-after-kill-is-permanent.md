@@ -30,7 +30,7 @@ An independent model tester ran `scripts/measure_events.py --rate 306000 --durat
 | `card-day.toml` with `--history` | Up to 111 MB every 2.5 s | 5.0, 4.4 | 1.3 and 18.7 ms; 1.2 and 14.3 ms |
 | The same with 0.4.0 | None | 4.9, 4.7 | 1.1 and 7.8 ms; 1.1 and 20.6 ms |
 
-**Remains.** The restart needs the entries after the last save, so it survives about seven eighths of the nodes' retention, and less with a large state. Only a local copy of the log, which is `--archive`, reaches further.
+**What remained,** until [a later fix](kill-needs-recycled-entries.md). The restart needed the entries after the last save, so it survived about seven eighths of the nodes' retention, and less with a large state.
 One batch of the stream can span several padded writes of a node. With one client that awaited each reply on tmpfs, the saves were a third of the log apart, and in another run the whole log.
 With a small state, the interval is at most an eighth of the log in unpadded bytes, which the default ring retains until a node restarts.
 
