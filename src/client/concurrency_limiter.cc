@@ -16,6 +16,16 @@ constexpr double kMaxUnusedCount = 16;
 // A limit holds a queue near the target. So a delay that stays an eighth above it for this time is that of a slower
 // path.
 constexpr Nanoseconds kMaxExcessDurationNs = 5 * kSecond;
+// A steady delay near the target may be either. So the limit then probes with a lower target, and next with a higher
+// one. A queue follows one of them, which ends the probes of all its sessions. A path follows neither.
+constexpr Nanoseconds kMinProbeQueueNs = 180 * kMillisecond;
+constexpr Nanoseconds kMaxProbeQueueNs = 300 * kMillisecond;
+constexpr Nanoseconds kMaxSteadyChangeNs = 20 * kMillisecond;
+constexpr Nanoseconds kLowProbeStartNs = 400 * kMillisecond;
+constexpr Nanoseconds kLowProbeChangeNs = 50 * kMillisecond;
+constexpr Nanoseconds kHighProbeStartNs = 1700 * kMillisecond;
+constexpr Nanoseconds kHighProbeChangeNs = 250 * kMillisecond;
+constexpr Nanoseconds kProbeEndNs = 6 * kSecond;
 // The limit lasts this long after the last delay near the target.
 constexpr Nanoseconds kLimitDurationNs = 3 * kSecond;
 constexpr Nanoseconds kIdleTimeoutNs = 200 * kMillisecond;
@@ -85,13 +95,35 @@ void ConcurrencyLimiter::update_period(Nanoseconds now_ns) {
   const bool is_after_gap = now_ns - period_.start_ns > kMaxStallNs + get_target_delay_ns();
   if (is_after_gap || 8 * standing_delay_ns_ <= 9 * get_target_delay_ns()) excess_start_ns_ = now_ns;
   if (now_ns - excess_start_ns_ > kMaxExcessDurationNs) min_delay_ns_ = standing_delay_ns_;
+  update_probe(is_after_gap, now_ns);
   period_ = {.start_ns = now_ns};
+}
+
+void ConcurrencyLimiter::update_probe(bool is_after_gap, Nanoseconds now_ns) {
+  const Nanoseconds queue_ns = standing_delay_ns_ - min_delay_ns_;
+  min_steady_delay_ns_ = std::min(min_steady_delay_ns_, standing_delay_ns_);
+  max_steady_delay_ns_ = std::max(max_steady_delay_ns_, standing_delay_ns_);
+  if (is_after_gap || !is_limiting() || queue_ns < kMinProbeQueueNs || queue_ns > kMaxProbeQueueNs ||
+      max_steady_delay_ns_ - min_steady_delay_ns_ > kMaxSteadyChangeNs) {
+    min_steady_delay_ns_ = max_steady_delay_ns_ = standing_delay_ns_;
+    steady_start_ns_ = now_ns;
+  }
+  const Nanoseconds duration_ns = now_ns - steady_start_ns_;
+  probe_target_ns_ = 0;
+  if (duration_ns > kProbeEndNs) {
+    min_delay_ns_ = standing_delay_ns_;
+  } else if (duration_ns > kHighProbeStartNs) {
+    probe_target_ns_ = min_steady_delay_ns_ + kHighProbeChangeNs;
+  } else if (duration_ns > kLowProbeStartNs) {
+    probe_target_ns_ = std::min(min_steady_delay_ns_, get_target_delay_ns()) - kLowProbeChangeNs;
+  }
 }
 
 // The update is that of FAST TCP. By Little's law, the first term keeps what completes within the target. The second
 // adds kAdditiveCount requests per delay, which equalizes the sessions, and lengthens the queue by as much for each.
 void ConcurrencyLimiter::update_limit(std::size_t unfinished_count) {
-  const Nanoseconds target_ns = get_target_delay_ns() + delay_ns_ - path_delay_ns_;
+  const Nanoseconds path_target_ns = probe_target_ns_ != 0 ? probe_target_ns_ : get_target_delay_ns();
+  const Nanoseconds target_ns = path_target_ns + delay_ns_ - path_delay_ns_;
   const double ratio = static_cast<double>(target_ns) / static_cast<double>(delay_ns_ + 1);
   limit_ += kGain * (std::min(ratio, 2.0) - 1 + kAdditiveCount / limit_);
   // The rate shows a fall of the capacity sooner than the delay does.

@@ -62,6 +62,7 @@ class ConcurrencyLimiter {
   void try_start_limiting(std::size_t unfinished_count, Nanoseconds now_ns);
   bool try_admit_within_limit(std::size_t unfinished_count, bool is_query, Nanoseconds now_ns);
   void update_period(Nanoseconds now_ns);
+  void update_probe(bool is_after_gap, Nanoseconds now_ns);
   void update_limit(std::size_t unfinished_count);
   [[nodiscard]] Nanoseconds get_target_delay_ns() const { return min_delay_ns_ + kMaxQueueNs; }
 
@@ -79,6 +80,10 @@ class ConcurrencyLimiter {
   double limit_ = 0;                 // 0 is none.
   Nanoseconds end_time_ns_ = 0;      // Of the limit.
   Nanoseconds excess_start_ns_ = 0;  // Since when the standing delay has been well above the target.
+  Nanoseconds steady_start_ns_ = 0;  // Since when the standing delay has stayed between the next two.
+  Nanoseconds min_steady_delay_ns_ = 0;
+  Nanoseconds max_steady_delay_ns_ = 0;
+  Nanoseconds probe_target_ns_ = 0;  // Replaces the target in the limit's updates. 0 is none.
 };
 
 }  // namespace flatlog

@@ -614,9 +614,19 @@ TEST(OverloadControllerFewGatewaysTest, PathThatIsSlowerAfterAnOutageCarriesTheW
   }
 }
 
-TEST(OverloadControllerFewGatewaysTest, KnownIssuePathNearTheTargetDelayStaysLimited) {
-  check_known_issue(!has_refusals_on_slower_path(230) && !has_refusals_on_slower_path(265),
-                    "a session refuses requests on an idle path of 230 or 265 ms");
+TEST(OverloadControllerFewGatewaysTest, PathNearTheTargetDelayCarriesTheWholeLoad) {
+  for (const int delay_ms : {205, 230, 250, 265, 280}) {
+    EXPECT_FALSE(has_refusals_on_slower_path(delay_ms)) << "delay_ms=" << delay_ms;
+  }
+}
+
+// Sessions near their minimum limit cannot shorten the queue, so a probe with a lower target alone would mislead them.
+TEST(OverloadControllerManyGatewaysTest, QueueOfSessionsNearTheirMinimumLimitIsNotTakenForAPath) {
+  OverloadModel model(200);
+  model.conditions = {.offered_rate = 1'400, .network_capacity = 2'000};
+  model.run_for(2 * kSecond);
+  model.conditions.offered_rate = 2'200;
+  for (int second = 0; second < 60; ++second) EXPECT_LE(model.run_for(kSecond).ok_p99_ns, 400 * kMillisecond) << second;
 }
 
 TEST(OverloadControllerFewGatewaysTest, WritesOf250MsDoNotStopTheAdmissions) {
