@@ -20,7 +20,9 @@ constexpr Nanoseconds kMaxExcessDurationNs = 5 * kSecond;
 // one. A queue follows one of them, which ends the probes of all its sessions. A path follows neither.
 constexpr Nanoseconds kMinProbeQueueNs = 180 * kMillisecond;
 constexpr Nanoseconds kMaxProbeQueueNs = 300 * kMillisecond;
-constexpr Nanoseconds kMaxSteadyChangeNs = 20 * kMillisecond;
+constexpr Nanoseconds kMaxSteadyChangeNs = 12 * kMillisecond;
+// A session that waits for its congestion window, or for a retransmission, has longer delays for this time.
+constexpr Nanoseconds kMaxSpikeDurationNs = 700 * kMillisecond;
 constexpr Nanoseconds kLowProbeStartNs = 400 * kMillisecond;
 constexpr Nanoseconds kLowProbeChangeNs = 50 * kMillisecond;
 constexpr Nanoseconds kHighProbeStartNs = 1700 * kMillisecond;
@@ -100,22 +102,22 @@ void ConcurrencyLimiter::update_period(Nanoseconds now_ns) {
 }
 
 void ConcurrencyLimiter::update_probe(bool is_after_gap, Nanoseconds now_ns) {
-  const Nanoseconds queue_ns = standing_delay_ns_ - min_delay_ns_;
-  min_steady_delay_ns_ = std::min(min_steady_delay_ns_, standing_delay_ns_);
-  max_steady_delay_ns_ = std::max(max_steady_delay_ns_, standing_delay_ns_);
-  if (is_after_gap || !is_limiting() || queue_ns < kMinProbeQueueNs || queue_ns > kMaxProbeQueueNs ||
-      max_steady_delay_ns_ - min_steady_delay_ns_ > kMaxSteadyChangeNs) {
-    min_steady_delay_ns_ = max_steady_delay_ns_ = standing_delay_ns_;
-    steady_start_ns_ = now_ns;
+  if (standing_delay_ns_ <= steady_delay_ns_ + kMaxSteadyChangeNs) steady_end_ns_ = now_ns;
+  const bool has_changed =
+      standing_delay_ns_ < steady_delay_ns_ - kMaxSteadyChangeNs || now_ns - steady_end_ns_ > kMaxSpikeDurationNs;
+  const Nanoseconds queue_ns = steady_delay_ns_ - min_delay_ns_;
+  if (has_changed || is_after_gap || !is_limiting() || queue_ns < kMinProbeQueueNs || queue_ns > kMaxProbeQueueNs) {
+    steady_delay_ns_ = standing_delay_ns_;
+    steady_start_ns_ = steady_end_ns_ = now_ns;
   }
-  const Nanoseconds duration_ns = now_ns - steady_start_ns_;
+  const Nanoseconds duration_ns = steady_end_ns_ - steady_start_ns_;
   probe_target_ns_ = 0;
   if (duration_ns > kProbeEndNs) {
-    min_delay_ns_ = standing_delay_ns_;
+    min_delay_ns_ = steady_delay_ns_;
   } else if (duration_ns > kHighProbeStartNs) {
-    probe_target_ns_ = min_steady_delay_ns_ + kHighProbeChangeNs;
+    if (steady_end_ns_ == now_ns) probe_target_ns_ = steady_delay_ns_ + kHighProbeChangeNs;
   } else if (duration_ns > kLowProbeStartNs) {
-    probe_target_ns_ = std::min(min_steady_delay_ns_, get_target_delay_ns()) - kLowProbeChangeNs;
+    probe_target_ns_ = std::min(steady_delay_ns_, get_target_delay_ns()) - kLowProbeChangeNs;
   }
 }
 

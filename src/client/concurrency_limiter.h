@@ -80,9 +80,9 @@ class ConcurrencyLimiter {
   double limit_ = 0;                 // 0 is none.
   Nanoseconds end_time_ns_ = 0;      // Of the limit.
   Nanoseconds excess_start_ns_ = 0;  // Since when the standing delay has been well above the target.
-  Nanoseconds steady_start_ns_ = 0;  // Since when the standing delay has stayed between the next two.
-  Nanoseconds min_steady_delay_ns_ = 0;
-  Nanoseconds max_steady_delay_ns_ = 0;
+  Nanoseconds steady_delay_ns_ = 0;  // The standing delay, without its spikes, between the next two times.
+  Nanoseconds steady_start_ns_ = 0;
+  Nanoseconds steady_end_ns_ = 0;
   Nanoseconds probe_target_ns_ = 0;  // Replaces the target in the limit's updates. 0 is none.
 };
 
