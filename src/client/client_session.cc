@@ -10,6 +10,8 @@ namespace {
 constexpr Nanoseconds kBusyRetryIntervalNs = kMillisecond;
 constexpr Nanoseconds kWriteRetryIntervalNs = 200 * kMicrosecond;
 constexpr Nanoseconds kRegistrationRetryIntervalNs = 100 * kMillisecond;
+// A leader at max_connections has room again only when another client leaves.
+constexpr Nanoseconds kFullLeaderRetryIntervalNs = 100 * kMillisecond;
 constexpr Nanoseconds kMaxAnnouncementDelayNs = 64 * kMillisecond;
 constexpr Nanoseconds kChannelRetryIntervalNs = kSecond;
 // A session with this many unsent requests sends them over its connection, which carries more in one system call.
@@ -123,6 +125,7 @@ void ClientSession::abandon_connection() {
 
 void ClientSession::reset_datagram_channel(Nanoseconds reopen_delay_ns) {
   datagrams_.close_channel();
+  channel_request_time_ns_ = 0;
   channel_time_ns_ = compute_deadline(context_.now_ns, reopen_delay_ns);
   if (reopen_delay_ns > 0) schedule_timer(channel_time_ns_);
 }
@@ -147,7 +150,10 @@ void ClientSession::send_requests(SendMode mode) {
   if (!is_awaiting_replies()) is_draining_ = false;
   if (datagrams_.is_exhausted() && !datagrams_.is_awaiting_replies()) reset_datagram_channel(0);
   const bool is_delayed = context_.now_ns < resume_time_ns_;
-  if (is_delayed) schedule_timer(resume_time_ns_);
+  if (is_delayed) {
+    schedule_timer(resume_time_ns_);
+    if (transport_.is_refused_by_leader()) refuse_waiting_requests();
+  }
 
   FrameConnection& connection = transport_.get_connection();
   for (bool is_done = false; !is_done;) {
@@ -164,10 +170,10 @@ void ClientSession::send_requests(SendMode mode) {
   }
 }
 
-// The next dial may be seconds away. A command with an unknown outcome still waits for it.
+// The next attempt may be seconds away. A command with an unknown outcome still waits for it.
 void ClientSession::refuse_waiting_requests() {
   requests_.visit_elements([this](Request& request) {
-    if (is_outcome_unknown(request)) return;
+    if (request.attempts.unanswered_count > 0 || is_outcome_unknown(request)) return;
     record_reply(request, {.status = Status::kBusy, .reason = Reason::kSessionsFull}, {});
     finish_request(request);
   });
@@ -373,6 +379,7 @@ bool ClientSession::append_channel_request() {
   if (!payload) return false;
   store_struct(*payload, context_.make_channel_request(handle_.index));
   is_channel_request_pending_ = true;
+  channel_request_time_ns_ = context_.now_ns;
   return true;
 }
 
@@ -472,6 +479,8 @@ bool ClientSession::handle_reply(ReplyHeader header, Bytes payload, Nanoseconds 
   if (needs_other_leader(header.status)) {
     is_draining_ = true;
     context_.tracker.report_not_leader(transport_.get_active_slot_index(), context_.now_ns);
+  } else {
+    context_.tracker.record_reply(transport_.get_active_slot_index(), context_.now_ns);
   }
   if (header.status == Status::kSessionExpired && header.session_id == session_id_ && session_id_ != 0) {
     handle_session_expiry();
@@ -510,6 +519,12 @@ bool ClientSession::handle_channel_reply(const ReplyHeader& header, Bytes payloa
   }
   if (payload.size() != sizeof(OpenChannelResult) || load_struct<OpenChannelResult>(payload).channel_id == 0)
     return false;
+  // If the path has become longer than all timeouts of a channel, no datagram can yield a sample.
+  const Nanoseconds round_trip_ns = context_.now_ns - channel_request_time_ns_;
+  if (std::exchange(has_channel_timed_out_, false) && channel_request_time_ns_ != 0 &&
+      round_trip_ns > context_.datagrams.get_retransmission_timeout_ns()) {
+    context_.datagrams.record_response_time(round_trip_ns);
+  }
   datagrams_.open_channel(load_struct<OpenChannelResult>(payload).channel_id,
                           transport_.get_connection().get_connection());
   return true;
@@ -607,7 +622,10 @@ void ClientSession::retry_or_finish(Request& request) {
     completion.status = Status::kSessionExpired;
     finish_request(request);
   } else {
-    if (retries_busy) resume_time_ns_ = context_.now_ns + kBusyRetryIntervalNs;
+    if (retries_busy) {
+      const bool is_leader_full = completion.reason == Reason::kSessionsFull;
+      resume_time_ns_ = context_.now_ns + (is_leader_full ? kFullLeaderRetryIntervalNs : kBusyRetryIntervalNs);
+    }
     request.attempts.unsent_count = 0;
     queue_attempt(request);
   }
@@ -666,6 +684,7 @@ void ClientSession::handle_timer() {
 // A delayed datagram may still be appended, so its attempt counts as abandoned. The retries use the connection.
 void ClientSession::handle_datagram_timer() {
   if (!datagrams_.handle_timer()) {
+    has_channel_timed_out_ = true;
     // A request does not know which transport has its attempts, so those of the connection end too.
     if (connection_attempt_count_ > 0) abandon_connection();
     reset_datagram_channel(kChannelRetryIntervalNs);

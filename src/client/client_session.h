@@ -127,6 +127,8 @@ class ClientSession : public ListNode, public TimerNode {
   RequestWindow queries_;
   DatagramChannel datagrams_;
   bool is_channel_request_pending_ = false;
+  bool has_channel_timed_out_ = false;        // Since the last channel was opened.
+  Nanoseconds channel_request_time_ns_ = 0;   // Of the pending request, or 0 if a standby connection has sent it.
   Nanoseconds channel_time_ns_ = 0;           // When to ask for a datagram channel, if there is none.
   Nanoseconds standby_channel_time_ns_ = 0;   // No standby connection asks for one earlier.
   std::size_t connection_attempt_count_ = 0;  // Unanswered commands and queries on the connection.

@@ -50,6 +50,10 @@ class LeaderTracker {
   [[nodiscard]] Nanoseconds get_next_deadline() const { return next_deadline_ns_; }
   void read_notices(std::size_t slot_index, Nanoseconds now_ns);
 
+  // The replica has answered a request as the leader.
+  void record_reply(std::size_t slot_index, Nanoseconds now_ns) {
+    if (leader_ && leader_->slot_index == slot_index) watches_[slot_index].record_reply(now_ns);
+  }
   // The replica refused a request as a non-leader. If it is the leader, there is none until its next notice.
   void report_not_leader(std::size_t slot_index, Nanoseconds now_ns);
 

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "client/timer_heap.h"
-
 namespace flatlog {
 namespace {
 

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "client/dial_attempt.h"
+#include "client/timer_heap.h"
 #include "io/frame_connection.h"
 #include "protocol/client_messages.h"
 
@@ -54,6 +55,12 @@ class ReplicaWatch {
   // Dials, probes and detects silence. Returns the time of the next call.
   Nanoseconds advance_time(Nanoseconds now_ns);
   void read_notices(Nanoseconds now_ns);
+  // The replica has answered on another connection, so a late notice does not mean that it has failed. An inherited
+  // notice keeps sessions from connecting, so it must still be replaced in time.
+  void record_reply(Nanoseconds now_ns) {
+    if (is_awaiting_notice_ && !is_notice_inherited_)
+      idle_deadline_ns_ = compute_deadline(now_ns, options_.idle_timeout_ns);
+  }
   // Treats the replica as not serving until it sends another notice, and asks for one.
   void invalidate_notice(Nanoseconds now_ns);
   // The client has learned of a new term, which the notices of the current connection may precede.

@@ -23,9 +23,9 @@ class SessionTransport {
     return is_borrowing() && links_[get_active_slot_index()].connection != nullptr;
   }
   [[nodiscard]] bool has_all_standby_connections() const;
-  // Whether the leader has answered kSessionsFull, and has no connection with the session since it closed that one.
+  // Whether the leader's last reply was kSessionsFull, and the session has not activated another connection since.
   [[nodiscard]] bool is_refused_by_leader() const {
-    return !active_ && refusing_leader_ && refusing_leader_ == context_.tracker.get_leader();
+    return refusing_leader_ && refusing_leader_ == context_.tracker.get_leader();
   }
   [[nodiscard]] bool is_awaiting_replies() const { return unanswered_count_ > 0; }
   // When the active connection counts as dead, or kNoDeadline if it owes no reply.

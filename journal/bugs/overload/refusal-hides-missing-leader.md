@@ -7,6 +7,7 @@
 **Fix.** Once a loop has lost its leader, such a refusal has the status `not_leader`. A silent leader counts as lost when its watch connection times out.
 
 **Not changed.** `window_full` stays `busy`, because bulk loads use it as their flow control through a failover. So does a refusal before the first leader is known. A direct refusal of the C interface
-returns only the reason, and a new value would break programs that retry on the two documented ones.
+returns only the reason, and a new value would break programs that retry on the two documented ones. A completion with `not_leader` instead would end the flow control
+of such programs during a failover. `tests/clients/test_full_pool.py` is the expected failure.
 
 **Test.** `RefusalTest.FullPoolWithoutALeaderIsNotLeader`.

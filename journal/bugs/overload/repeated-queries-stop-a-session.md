@@ -18,4 +18,5 @@ a session waits for its replies before it changes the transport, as in 0.4.0. De
 **Remains.** With a few commands among 256 such queries, a session loses several seconds before it recovers, and 0.4.0 does not. A session whose queries wait over 1 s behind
 another caller's enters the loop in both versions. A leader that discards the queries of closed connections would end the first; that was not tried.
 
-**Tests.** `ClientFlushScenario.ChangeOfTheTransportRepeatsNoQuery` and `BacklogOfQueriesIsNotSplitBetweenTheTransports`. Only real processes have shown the postponed deadline.
+**Tests.** `ClientFlushScenario.ChangeOfTheTransportRepeatsNoQuery` and `BacklogOfQueriesIsNotSplitBetweenTheTransports`.
+`LateReplyScenario.RepliesToEarlierDatagramsKeepASilentConnection` covers the postponed deadline, and `QueryBacklogTest.KnownIssueQueryBehindABacklogOfOverOneSecondTimesOut` what remains.

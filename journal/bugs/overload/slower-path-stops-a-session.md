@@ -22,8 +22,6 @@ Waiting for the limit to reach its minimum instead left 38% refused on a path of
 | Keep the short target while the session's rate holds | A heavy session loses rate to the others in any overload, and would lengthen the queue for all |
 | Drain the queue to measure the path, as BBR does | Separate gateways do not drain at the same time |
 
-**Cost.** A queue that the leader cannot see stays at about 250 ms instead of 60 to 150. Four `KnownIssue` tests of `overload_model_test.cc` and `overload_test.cc` keep the shorter limits. If a path becomes 250 to 280 ms long while a
-queue stands, a session can still be limited for as long as its load lasts. An independent model tester measured this at 3,000/s: 56 to 84% were refused for all of 40 s at 265 ms, where the library of 0.4.0
-refused none, and most for 20 s at 230 ms, because the limit grows by only 6% per round trip there. `KnownIssuePathNearTheTargetDelayStaysLimited` shows it.
+**Cost.** A queue that the leader cannot see stays at about 250 ms instead of 60 to 150. Four `KnownIssue` tests of `overload_model_test.cc` and `overload_test.cc` keep the shorter limits. A path near the target itself [needed a further fix](path-near-the-target-stays-limited.md).
 
 **Test.** `OverloadControllerFewGatewaysTest.PathThatIsSlowerAfterAnOutageCarriesTheWholeLoad`.

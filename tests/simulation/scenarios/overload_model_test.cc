@@ -532,6 +532,38 @@ TEST_F(OverloadControllerTest, RefusalsEndAfterThePathHasGraduallyBecomeLonger) 
   }
 }
 
+TEST_F(OverloadControllerTest, KnownIssueLongPausesOfTheLeaderCauseRefusalsBelowItsCapacity) {
+  start_model({.input_capacity = 3 * kPeakRate});
+  std::size_t refusal_count = 0;
+  for (int count = 1; count <= 24; ++count) {
+    refusal_count +=
+        stall_for(&Conditions::is_leader_paused, 30 * kMillisecond, (count % 12 == 0 ? 600 : 5) * kMillisecond);
+  }
+  check_known_issue(refusal_count == 0, "a series of pauses causes refusals at half of the mean capacity");
+}
+
+TEST_F(OverloadControllerTest, KnownIssueRisingCommitDelayCausesRefusals) {
+  start_model({});
+  std::size_t refusal_count = 0;
+  for (int count = 0; count < 300; ++count) {
+    model_.conditions.round_trip_ns += 400 * kMicrosecond;
+    refusal_count += model_.run_for(kMillisecond).count_refusals();
+  }
+  check_known_issue(refusal_count == 0, "a rising commit delay looks like an overload");
+}
+
+TEST(OverloadControllerFewGatewaysTest, KnownIssueCallerThatQuicklyRaisesItsDepthIsRefused) {
+  OverloadModel model(1);
+  model.conditions = {.offered_rate = 0, .network_capacity = 5'000, .window_size = 1, .fills_windows = true};
+  model.run_for(kSecond);
+  for (int count = 0; count < 200; ++count) {
+    model.conditions.window_size += 20;
+    model.run_for(kMillisecond);
+  }
+  model.run_for(5 * kSecond);
+  check_known_issue(model.run_for(kSecond).count_refusals() == 0, "the retries of a constant depth keep the limit");
+}
+
 TEST_F(OverloadControllerTest, KnownIssueQueueStaysLongInALongOverloadOfTheNetwork) {
   start_model({.offered_rate = 7'000, .network_capacity = 8'000, .round_trip_ns = kMillisecond});
   run_at(16'000, 3 * kSecond);
@@ -618,6 +650,21 @@ TEST(OverloadControllerFewGatewaysTest, PathNearTheTargetDelayCarriesTheWholeLoa
   for (const int delay_ms : {205, 230, 250, 265, 280}) {
     EXPECT_FALSE(has_refusals_on_slower_path(delay_ms)) << "delay_ms=" << delay_ms;
   }
+}
+
+// A retransmission on the connection delays all later replies.
+TEST(OverloadControllerFewGatewaysTest, KnownIssueLongPathWithLossesStaysLimited) {
+  OverloadModel model(2);
+  model.conditions = {.offered_rate = 3'000};
+  model.run_for(kSecond);
+  std::size_t refusal_count = 0;
+  for (int count = 0; count < 30; ++count) {
+    model.conditions.reply_delay_ns = 1200 * kMillisecond;
+    model.run_for(100 * kMillisecond);
+    model.conditions.reply_delay_ns = 275 * kMillisecond;
+    refusal_count = model.run_for(1200 * kMillisecond).count_refusals();
+  }
+  check_known_issue(refusal_count == 0, "a session takes the retransmissions on an idle path for a queue");
 }
 
 // Sessions near their minimum limit cannot shorten the queue, so a probe with a lower target alone would mislead them.

@@ -31,6 +31,36 @@ TEST_F(ClientConnectionLimitTest, RefusedSessionReportsBusyUntilItHasAnotherConn
   EXPECT_THAT(log_.commands, testing::ElementsAre("c"));
 }
 
+TEST_F(ClientConnectionLimitTest, CommandWithAnUnknownOutcomeIsRetriedSlowlyAndDelaysNoRefusal) {
+  constexpr std::size_t kRefusalCount = 20;
+  open_ready_session();
+  script_command(1, {.is_applied = true});
+  for (std::size_t count = 0; count < kRefusalCount; ++count) script_command(1, {Status::kBusy, Reason::kSessionsFull});
+  submit_command("a");
+  collect_completions(10 * kMillisecond);
+  get_replica(1).close_session_connections();
+  ASSERT_THAT(collect_completions(kSecond + 50 * kMillisecond), testing::IsEmpty());
+  EXPECT_LE(get_commands(1).size(), 12);
+
+  ASSERT_TRUE(loop_->submit_query(session_, {}, {.timeout_ns = kMillisecond}).is_accepted());
+  const Completion refusal = wait_for_completion();
+  EXPECT_EQ(std::pair(refusal.status, refusal.reason), std::pair(Status::kBusy, Reason::kSessionsFull));
+  EXPECT_EQ(wait_for_completion().status, Status::kOk);
+  EXPECT_THAT(log_.commands, testing::ElementsAre("a"));
+}
+
+TEST_F(ClientConnectionLimitTest, CommandThatAwaitsItsReplyIsNotRefusedWithAnEarlierOne) {
+  open_ready_session();
+  script_command(1, {});
+  script_command(1, {Status::kBusy, Reason::kSessionsFull});
+  script_command(1, {.is_applied = true});
+  submit_command("a");
+  collect_completions(10 * kMillisecond);
+  loop_->reconnect_session(session_);
+  submit_command("b");
+  EXPECT_THAT(get_statuses(collect_completions(5 * kSecond, 2)), testing::ElementsAre(Status::kOk, Status::kOk));
+}
+
 TEST_F(ClientConnectionLimitTest, ClosedStandbyConnectionsAreRedialedSlowlyAndAllReturn) {
   for (int count = 0; count < 100; ++count) open_ready_session();
   const std::uint64_t accepted_count = get_replica(2).get_accepted_count();

@@ -19,18 +19,29 @@ TEST_F(RefusalTest, RefusedKeepAliveIsRepeatedBeforeTheSessionExpires) {
 }
 
 // A saturated link can drop the notices of the leader's watch connection while its replies arrive.
-TEST_F(RefusalTest, KnownIssueFullPoolBesideASilentWatchConnectionIsBusy) {
+TEST_F(RefusalTest, FullPoolBesideASilentWatchConnectionIsBusy) {
   create_loop({.max_requests = 1, .payload_pool_bytes = kMaxCommandBytes});
   open_ready_session();
   for (int count = 0; count < 3; ++count) get_replica(1).script_reply(RequestType::kWatchLeader, {});
-  bool is_always_busy = true;
   for (int count = 0; count < 300; ++count) {
-    const bool is_accepted = loop_->submit_command(session_, {}).is_accepted();
-    ASSERT_TRUE(is_accepted || count > 0);
-    is_always_busy &= loop_->submit_command(session_, {}).status == Status::kBusy;
-    collect_completions(10 * kMillisecond);
+    submit_command("a");
+    ASSERT_EQ(loop_->submit_command(session_, {}).status, Status::kBusy) << "count=" << count;
+    ASSERT_THAT(get_statuses(collect_completions(10 * kMillisecond)), testing::ElementsAre(Status::kOk));
   }
-  check_known_issue(is_always_busy, "a full pool is reported as not_leader while the leader answers commands");
+}
+
+TEST_F(RefusalTest, SilentWatchConnectionIsReplacedOnceTheRepliesEnd) {
+  open_ready_session();
+  get_replica(1).script_reply(RequestType::kWatchLeader, {});
+  const std::uint64_t accepted_count = get_replica(1).get_accepted_count();
+  for (int count = 0; count < 30; ++count) {
+    submit_command("a");
+    collect_completions(100 * kMillisecond);
+  }
+  EXPECT_EQ(get_replica(1).get_accepted_count(), accepted_count);
+  collect_completions(kSecond + 100 * kMillisecond);
+  EXPECT_EQ(get_replica(1).get_accepted_count(), accepted_count + 1);
+  EXPECT_EQ(loop_->get_cluster_state().leader_id, 1);
 }
 
 TEST_F(RefusalTest, FullPoolWithoutALeaderIsNotLeader) {
@@ -49,6 +60,35 @@ TEST_F(RefusalTest, FullPoolWithoutALeaderIsNotLeader) {
     EXPECT_EQ(loop_->submit_command(session_, {}).status, Status::kNotLeader) << "is_power_loss=" << is_power_loss;
     elect_leader(1);
   }
+}
+
+class QueryBacklogTest : public ClientFixture {
+ protected:
+  // The leader answers each attempt after `delay_ns`, unless the library has replaced its connection by then.
+  Status run_query_behind_backlog(Nanoseconds delay_ns) {
+    ScriptedReplica& leader = get_replica(1);
+    for (int count = 0; count < 10; ++count) leader.script_reply(RequestType::kQuery, {});
+    EXPECT_TRUE(loop_->submit_query(session_, {}).is_accepted());
+    std::vector<Completion> completions = collect_completions(kMillisecond);
+    while (completions.empty()) {
+      const ReceivedRequest attempt = leader.get_requests(RequestType::kQuery).back();
+      const std::uint64_t accepted_count = leader.get_accepted_count();
+      completions = collect_completions(delay_ns);
+      if (!completions.empty() || leader.get_accepted_count() != accepted_count) continue;
+      ReplyHeader reply{.frame = make_frame_header(RequestType::kQuery, sizeof(ReplyHeader))};
+      reply.sequence = attempt.header.sequence;
+      leader.inject_bytes(view_bytes(reply));
+      return wait_for_completion().status;
+    }
+    return completions.front().status;
+  }
+};
+
+TEST_F(QueryBacklogTest, KnownIssueQueryBehindABacklogOfOverOneSecondTimesOut) {
+  open_ready_session();
+  ASSERT_EQ(run_query_behind_backlog(800 * kMillisecond), Status::kOk);
+  check_known_issue(run_query_behind_backlog(1200 * kMillisecond) == Status::kOk,
+                    "the library replaces its connection before each reply");
 }
 
 }  // namespace
