@@ -362,7 +362,10 @@ BlockHeader EventStore::get_last_header() const {
 PartitionRange EventStore::get_range(PartitionIndex partition) const {
   const std::scoped_lock lock(mutex_);
   CHECK(!segments_.empty());
-  return {get_start_offset(partition), get_newest_header().slices[partition].end_offset};
+  const Offset start_offset = get_start_offset(partition);
+  const Offset end_offset = get_newest_header().slices[partition].end_offset;
+  // A partition without an event since the origin ends where it ended on the peer.
+  return {start_offset, end_offset == origin_.first_offset ? start_offset : end_offset};
 }
 
 Offset EventStore::get_start_offset(PartitionIndex partition) const {
@@ -396,7 +399,8 @@ std::vector<Offset> EventStore::find_end_offsets(Index index) const {
   for (PartitionIndex partition = 0; partition < get_partition_count(); ++partition) {
     const PartitionRange range = get_range(partition);
     Offset& end_offset = end_offsets.emplace_back(std::min(range.end_offset, limit));
-    if (const auto source = range.end_offset > limit ? find_slice(partition, limit) : std::nullopt) {
+    const auto source = range.end_offset > limit ? find_slice(partition, limit) : std::nullopt;
+    if (source && source->slice.size_bytes != 0) {
       end_offset = source->slice.start_offset;
       std::ignore = source->visit_slice(partition, 0, [&](const Event& event, const EventLocation& /*location*/) {
         if (event.offset < limit) end_offset = event.offset + 1;

@@ -65,7 +65,7 @@ Broker::Broker(BrokerOptions options, const service::Transport& transport, event
       offsets_(options_.directory),
       instances_(options_.address, options_.peer_addresses, get_stream_name(options_, store), transport, store,
                  offsets_),
-      topics_(options_, store, publisher, instances_),
+      topics_(options_, store, publisher, offsets_, instances_),
       groups_(options_, store, topics_, offsets_, instances_),
       apis_(list_apis()) {}
 

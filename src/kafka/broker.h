@@ -26,7 +26,7 @@ struct ClientState {
   std::function<bool()> is_closed;  // A waiting request checks it every kWaitSliceNs.
   // By partition: an offset that is above the log's end, and the monotonic time of its first fetch.
   std::map<std::int32_t, std::pair<events::Offset, Nanoseconds>> future_offsets;
-  MemberName last_member;  // Of the last join.
+  MemberName last_member;  // Of the last join, until it leaves.
   FetchErrorGate error_gate;
   std::int32_t skipped_partition = -1;  // The first whose events did not fit into the previous fetch.
   bool closes_after_response = false;
@@ -90,8 +90,8 @@ void write_topics(Writer& response, TopicList<Partition>& topics, Function write
 class TopicApi {
  public:
   TopicApi(const BrokerOptions& options, const events::EventStore& store, const EventPublisher& publisher,
-           InstanceSet& instances)
-      : options_(options), store_(store), publisher_(publisher), instances_(instances) {}
+           const OffsetStore& offsets, InstanceSet& instances)
+      : options_(options), store_(store), publisher_(publisher), offsets_(offsets), instances_(instances) {}
 
   void answer_metadata(Exchange& exchange);
   void answer_list_offsets(Exchange& exchange);
@@ -108,6 +108,8 @@ class TopicApi {
 
   [[nodiscard]] ErrorCode check_leadership() const;
   void look_up_offset(OffsetLookup& lookup);
+  // `member_offsets` are those of the group that the connection has joined.
+  void look_up_start(OffsetLookup& lookup, std::span<const CommittedOffset> member_offsets);
   // Returns the error for a client that needs `offset`, which this instance does not retain.
   [[nodiscard]] ErrorCode report_gap(events::PartitionIndex partition, events::Offset offset);
   // Adds events while `response_bytes` stays within `max_response_bytes`.
@@ -119,6 +121,7 @@ class TopicApi {
   const BrokerOptions& options_;
   const events::EventStore& store_;
   const EventPublisher& publisher_;
+  const OffsetStore& offsets_;
   InstanceSet& instances_;
   BrokerCounters counters_;
   std::atomic<Nanoseconds> next_log_time_ns_ = 0;

@@ -192,6 +192,7 @@ void GroupApi::answer_heartbeat(Exchange& exchange) {
 
 void GroupApi::answer_leave_group(Exchange& exchange) {
   const MemberName name{std::string(exchange.request.read_string()), std::string(exchange.request.read_string())};
+  if (exchange.client.last_member.group_id == name.group_id) exchange.client.last_member = {};
   exchange.write_throttle_time(1);
   exchange.response.write_error(call_coordinator([&] { return coordinator_.remove_member(name); }));
 }

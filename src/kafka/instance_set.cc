@@ -133,14 +133,22 @@ void InstanceSet::monitor_role(const std::stop_token& stop_token) {
   for (; !stop_token.stop_requested(); std::this_thread::sleep_for(kMonitorInterval)) std::ignore = is_primary();
 }
 
-bool InstanceSet::hand_over_to_retaining_peer(events::PartitionIndex partition, events::Offset offset) {
+events::Offset InstanceSet::find_peer_start_offset(events::PartitionIndex partition) const {
   const std::scoped_lock lock(mutex_);
-  const bool is_retained = std::ranges::any_of(peers_, [&](const Peer& peer) {
-    return peer.is_reachable && peer.instance.current_since_ns != 0 && partition < peer.start_offsets.size() &&
-           peer.start_offsets[partition] <= offset;
-  });
-  if (is_retained) local_.current_since_ns = 0;
-  return is_retained;
+  events::Offset offset = std::numeric_limits<events::Offset>::max();
+  for (const Peer& peer : peers_) {
+    if (peer.is_reachable && peer.instance.current_since_ns != 0 && partition < peer.start_offsets.size()) {
+      offset = std::min(offset, peer.start_offsets[partition]);
+    }
+  }
+  return offset;
+}
+
+bool InstanceSet::hand_over_to_retaining_peer(events::PartitionIndex partition, events::Offset offset) {
+  if (find_peer_start_offset(partition) > offset) return false;
+  const std::scoped_lock lock(mutex_);
+  local_.current_since_ns = 0;
+  return true;
 }
 
 bool InstanceSet::has_merged_all_peers() {

@@ -37,6 +37,8 @@ class InstanceSet {
   // Returns nullopt unless this instance is the primary. The value changes whenever it has not been in between.
   [[nodiscard]] std::optional<std::uint64_t> find_primary_epoch();
   [[nodiscard]] bool is_primary() { return find_primary_epoch().has_value(); }
+  // Returns the lowest start offset of `partition` among the current peers, or the maximum if there is none.
+  [[nodiscard]] events::Offset find_peer_start_offset(events::PartitionIndex partition) const;
   // Gives up the primary's role if a current peer retains `offset` of `partition`, and returns whether one does.
   bool hand_over_to_retaining_peer(events::PartitionIndex partition, events::Offset offset);
   // Whether it has merged the offsets of every peer since its start, and since that peer may have been the primary

@@ -120,12 +120,26 @@ void TopicApi::answer_metadata(Exchange& exchange) {
   });
 }
 
+void TopicApi::look_up_start(OffsetLookup& lookup, std::span<const CommittedOffset> member_offsets) {
+  const auto partition = static_cast<PartitionIndex>(lookup.index);
+  // Only a fetch of a peer's offset hands over, so that a monitoring tool's lookups move no group.
+  const auto offset = static_cast<std::int64_t>(
+      std::min(store_.get_range(partition).start_offset, instances_.find_peer_start_offset(partition)));
+  // A member that uses sarama skips to the end without a fetch if its committed offset is below this answer.
+  const auto committed = std::ranges::find(member_offsets, lookup.index, &CommittedOffset::partition);
+  if (committed != member_offsets.end() && committed->offset < offset && !options_.allows_offset_reset) {
+    ++counters_.gap_count;
+    lookup.error = kPolicyViolation;
+  } else {
+    lookup.offset = offset;
+  }
+}
+
 void TopicApi::look_up_offset(OffsetLookup& lookup) {
   const auto partition = static_cast<PartitionIndex>(lookup.index);
   const std::int64_t timestamp_ms = lookup.requested_timestamp_ms;
-  if (timestamp_ms == kLatestTimestamp || timestamp_ms == kEarliestTimestamp) {
-    const events::PartitionRange range = store_.get_range(partition);
-    lookup.offset = static_cast<std::int64_t>(timestamp_ms == kLatestTimestamp ? range.end_offset : range.start_offset);
+  if (timestamp_ms == kLatestTimestamp) {
+    lookup.offset = static_cast<std::int64_t>(store_.get_range(partition).end_offset);
     return;
   }
   if (timestamp_ms < 0) {
@@ -163,11 +177,16 @@ void TopicApi::answer_list_offsets(Exchange& exchange) {
     return OffsetLookup{index, has_partition(topic, index) ? role_error : kUnknownTopicOrPartition,
                         request.read_int64()};
   });
+  const std::vector<CommittedOffset> member_offsets = offsets_.list_offsets(exchange.client.last_member.group_id);
   // The end of a partition, and the absence of an event, are known only on an instance that is current.
   bool has_timed_out = false;
   for (OffsetLookup& lookup : topics | std::views::values | std::views::join) {
     const bool is_latest = lookup.requested_timestamp_ms == kLatestTimestamp;
-    if (lookup.error == kNone && !is_latest) look_up_offset(lookup);
+    if (lookup.error == kNone && lookup.requested_timestamp_ms == kEarliestTimestamp) {
+      look_up_start(lookup, member_offsets);
+    } else if (lookup.error == kNone && !is_latest) {
+      look_up_offset(lookup);
+    }
     if (lookup.error != kNone || lookup.offset != kNoOffset) continue;
     has_timed_out =
         has_timed_out || !wait_until_current(arrival_time_ns - (is_latest ? kMaxEndOffsetAgeNs : 0), exchange.client);

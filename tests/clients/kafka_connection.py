@@ -7,7 +7,7 @@ from event_instance import TOPIC
 from kafka.protocol.admin import ApiVersionRequest, DeleteGroupsRequest
 from kafka.protocol.commit import OffsetCommitRequest, OffsetFetchRequest
 from kafka.protocol.fetch import FetchRequest
-from kafka.protocol.group import JoinGroupRequest, SyncGroupRequest
+from kafka.protocol.group import JoinGroupRequest, LeaveGroupRequest, SyncGroupRequest
 from kafka.protocol.offset import OffsetRequest
 from local_cluster import TIMEOUT_S
 
@@ -49,6 +49,9 @@ class KafkaConnection:
         member = response.generation_id, response.member_id
         assert self.send_request(SyncGroupRequest[0](group_id, *member, [])).error_code == 0
         return member
+
+    def leave_group(self, group_id, member):
+        assert self.send_request(LeaveGroupRequest[0](group_id, member[1])).error_code == 0
 
     def commit_offset(self, group_id, offset, member=(-1, ""), partition=0):
         """Returns the error code."""

@@ -15,6 +15,7 @@ from kafka_connection import KafkaConnection
 from local_cluster import TIMEOUT_S, wait_until
 
 LATEST_TIMESTAMP = -1
+EARLIEST_TIMESTAMP = -2
 MAX_CONNECTION_COUNT = 1024
 
 
@@ -229,6 +230,48 @@ def test_new_peer_has_a_gap_only_where_no_instance_has_the_events(start_cluster,
     wait_until(lambda: connection.fetch_records(0, partition)[0] == KafkaError.NOT_LEADER_FOR_PARTITION)
     wait_for_role(old, new)
     assert read_records(old, dict.fromkeys(range(PARTITION_COUNT), 0)) == records
+
+
+def test_newer_primary_answers_the_start_of_its_peer_and_hands_over_at_the_fetch(start_cluster, create_instance):
+    cluster = start_cluster()
+    old, new = create_instance(cluster), create_instance(cluster)
+    last_index = execute_commands(cluster, make_deposits(100))
+    connection = KafkaConnection(wait_until_current(start_with_peer(new, old, "--from", last_index)))
+    assert connection.list_offset(EARLIEST_TIMESTAMP)[1] > 0
+    start_with_peer(old, new).wait_for_index(last_index)
+    wait_until(lambda: connection.list_offset(EARLIEST_TIMESTAMP) == (0, 0))
+    wait_for_role(new, old)
+    assert len(read_records(new)) == 100
+
+
+@pytest.mark.parametrize("allows_reset", [False, True])
+def test_member_with_a_gap_does_not_get_the_start_offset(start_cluster, create_instance, allows_reset):
+    """sarama asks for it on the connection of its group, and skips to the end if its offset is lower."""
+    cluster = start_cluster()
+    last_index = execute_commands(cluster, make_deposits(100))
+    options = ["--from", last_index, *["--allow-offset-reset"] * allows_reset]
+    instance = create_instance(cluster).start(*options).wait_for_index(last_index)
+    connection, start = KafkaConnection(instance), (0, 1000 * last_index)
+    assert connection.commit_offset("group", start[1] - 1) == 0
+    assert connection.commit_offset("group", start[1], partition=1) == 0
+    assert connection.list_offset(EARLIEST_TIMESTAMP) == start
+    member = connection.join_group("group")
+    assert connection.list_offset(EARLIEST_TIMESTAMP) == (start if allows_reset else (KafkaError.POLICY_VIOLATION, -1))
+    assert instance.get_metrics()["events_gaps_total"] == (not allows_reset)
+    assert [connection.list_offset(EARLIEST_TIMESTAMP, partition) for partition in (1, 2)] == [start, start]
+    assert KafkaConnection(instance).list_offset(EARLIEST_TIMESTAMP) == start
+    connection.leave_group("group", member)
+    assert connection.list_offset(EARLIEST_TIMESTAMP) == start
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tool that resets offsets sends the same lookup")
+def test_member_with_a_gap_does_not_get_the_start_offset_on_another_connection(start_cluster, create_instance):
+    cluster = start_cluster()
+    last_index = execute_commands(cluster, make_deposits(100))
+    instance = create_instance(cluster).start("--from", last_index).wait_for_index(last_index)
+    connection = KafkaConnection(instance)
+    connection.commit_offset("group", 1000, connection.join_group("group"))
+    assert KafkaConnection(instance).list_offset(EARLIEST_TIMESTAMP)[0] == KafkaError.POLICY_VIOLATION
 
 
 def test_gap_in_one_partition_makes_kafka_python_discard_no_records_of_another(start_cluster, create_instance):

@@ -204,6 +204,18 @@ TEST(EventStoreTest, NewStoreHasAGapExactlyBeforeThePeersEndOffsets) {
   }
 }
 
+TEST(EventStoreTest, PartitionWithoutAnEventSinceTheOriginEndsWhereItEndedOnThePeer) {
+  TestEventStore test;
+  test.store->start_stream(test.get_position(50));
+  const std::vector<Offset> end_offsets{0, 20'000, 30'001};
+  test.store->lower_start_offsets(50, end_offsets);
+  for (PartitionIndex partition = 0; partition < TestEventStore::kPartitionCount; ++partition) {
+    EXPECT_EQ(test.store->get_range(partition).start_offset, end_offsets[partition]);
+    EXPECT_EQ(test.store->get_range(partition).end_offset, end_offsets[partition]);
+  }
+  EXPECT_THAT(test.store->find_end_offsets(25), testing::ElementsAre(0, 20'000, 26'000));
+}
+
 TEST(EventStoreTest, DamagedHeaderBeforeTheLastBlockIsNotTruncated) {
   TestEventStore test;
   append_durable_blocks(test, 3);
