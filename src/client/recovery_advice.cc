@@ -17,11 +17,11 @@ constexpr std::array kReasonOrder{WaitReason::kFirstElection, WaitReason::kNoMaj
                                   WaitReason::kMovedReplica,  WaitReason::kReturnedReplica, WaitReason::kElection};
 
 // A replica with an old disk or an outdated membership may ask for a command that loses what another one holds.
-// One with a stalled disk does not campaign, so it knows less about its peers.
-auto get_rank(const ReplicaStatus* status) {
+// One that has a stalled disk or has diverged does not campaign, so it knows less about its peers.
+auto get_rank(const ReplicaStatus* status, bool has_diverged) {
   return std::tuple(status->wait_reason != WaitReason::kRemoved, status->wait_reason != WaitReason::kAwaitingRepair,
-                    status->wait_reason != WaitReason::kLaterLog, status->commit_index, !has_stalled_disk(*status),
-                    std::ranges::find(kReasonOrder, status->wait_reason));
+                    status->wait_reason != WaitReason::kLaterLog, status->commit_index,
+                    !has_stalled_disk(*status) && !has_diverged, std::ranges::find(kReasonOrder, status->wait_reason));
 }
 
 // Returns an empty string unless the replicas that wait for their first election hold different restored states.
@@ -87,6 +87,13 @@ WaitReason select_reason(const std::vector<const ReplicaStatus*>& statuses, cons
              : reason;
 }
 
+bool has_answering_majority(std::span<const NodeStatus> nodes, const Membership& membership) {
+  const std::size_t voter_count = std::ranges::count_if(nodes, [&](const NodeStatus& node) {
+    return node.reachability == Reachability::kAnswered && membership.has_voter(node.status.id);
+  });
+  return voter_count >= membership.get_quorum_size();
+}
+
 }  // namespace
 
 std::string advise_on_recovery(std::span<const NodeStatus> nodes) {
@@ -104,8 +111,17 @@ std::string advise_on_recovery(std::span<const NodeStatus> nodes) {
   }
   if (statuses.empty()) return "the leader does not answer this client, or has not started to serve";
   if (std::string cause = describe_overriding_cause(statuses); !cause.empty()) return cause;
-  const ReplicaStatus& reference = *std::ranges::max(statuses, {}, get_rank);
-  const WaitReason reason = select_reason(statuses, reference);
+  const auto has_diverged = [&](const ReplicaStatus* status) {
+    return std::ranges::any_of(nodes, [&](const NodeStatus& node) {
+      return &node.status == status && node.details && node.details->result_state >= ResultState::kOutvoted;
+    });
+  };
+  const ReplicaStatus& reference = *std::ranges::max(
+      statuses, {}, [&](const ReplicaStatus* status) { return get_rank(status, has_diverged(status)); });
+  WaitReason reason = select_reason(statuses, reference);
+  if (reason == WaitReason::kElection && has_diverged(&reference) &&
+      !has_answering_majority(nodes, reference.membership))
+    reason = WaitReason::kNoMajority;
   std::string advice = get_explanation(reason);
   if (reason == WaitReason::kBareMajority && reference.membership.count_voters() <= kMaxFixedVoters) {
     advice +=

@@ -100,7 +100,13 @@ std::vector<OutdatedSetting> list_outdated_settings(const ClusterView& view, con
     // Either key may be the outdated one, so no warning names a value.
     settings.push_back({"segment_count", "", std::to_string(min_segment_count)});
   }
-  if (leader_config) compare_shared_keys(config, *leader_config, compared_keys, settings);
+  if (!leader_config) return settings;
+  // load_config lowers this key to half a segment, so a difference may be only that of the segments.
+  if (std::min(config.max_write_bytes, leader_config->max_write_bytes) >=
+      std::min(config.segment_size_bytes, leader_config->segment_size_bytes) / 2) {
+    compared_keys.insert("max_write_kib");
+  }
+  compare_shared_keys(config, *leader_config, compared_keys, settings);
   return settings;
 }
 

@@ -153,7 +153,12 @@ std::optional<Member> try_add_replacement(ClusterOperator& cluster, const Cluste
                   view.get_leader().id, output_path.string());
     }
     text = make_config_text(config_path, config, leader_config, type, view, old_id, replacement);
-    std::ignore = parse_config(text, output_path);
+    try {
+      std::ignore = parse_config(text, output_path);
+    } catch (const Error& error) {
+      throw_error("the new replica's file would be invalid, so correct the options or {}: {}", config_path.string(),
+                  error.what());
+    }
     if (config.tls.is_enabled) {
       check_authority(config.tls.directory);
       check_writable(config.tls.directory);

@@ -90,6 +90,7 @@ TEST(ReplacementTest, WritesTheClustersRingAndLogSizes) {
 
 TEST(ReplacementTest, WritesTheLeadersSharedKeysAndKeepsTheLocalOnes) {
   TestCluster cluster({.replica_count = 1});
+  cluster.set_key("max_write_kib", "16384");  // Above half a segment.
   const OperatorHost host(cluster);
   const Config outdated = load_config(host.get_config_path());
   cluster.set_key("subscriber_timeout_ms", "54321");
@@ -107,7 +108,15 @@ TEST(ReplacementTest, WritesTheLeadersSharedKeysAndKeepsTheLocalOnes) {
   std::string warnings;
   wait_until("status names the key",
              [&] { return (warnings = run_flatlog(status).error).find("segment_size_mib") != std::string::npos; });
-  EXPECT_THAT(warnings, testing::Not(testing::HasSubstr("segment_count")));
+  EXPECT_THAT(warnings, testing::Not(testing::ContainsRegex("segment_count|max_write_kib")));
+}
+
+TEST(ReplacementTest, WritesTheKeysThatAHigherElectionTimeoutRequires) {
+  TestCluster cluster({.replica_count = 1, .overrides = {"recovery_timeout_ms=1000"}});
+  const OperatorHost host(cluster);
+  for (const char* key : {"election_timeout_ms", "recovery_timeout_ms"}) cluster.set_key(key, "1200");
+  cluster.start_cluster();
+  EXPECT_EQ(host.write_replica_files(1).recovery_timeout_ns, 1200 * kMillisecond);
 }
 
 TEST(ReplacementTest, WritesNoOptionFromAnEmbeddedStateMachinesParameter) {

@@ -42,6 +42,25 @@ TEST(RecoveryAdviceTest, StalledDiskIsNamedAsACauseOfAMissingMajority) {
   EXPECT_THAT(advise_on_recovery(nodes), HasSubstr("Replicas with a stalled disk: 2"));
 }
 
+TEST(RecoveryAdviceTest, DivergedSurvivorDoesNotHideALostMajority) {
+  Membership membership;
+  for (const ReplicaId id : {1, 2, 3, 4, 5}) membership.add_member({.id = id, .is_voter = 1});
+  std::vector<NodeStatus> nodes;
+  const auto add_node = [&](WaitReason reason, ResultState result_state) {
+    NodeStatus& node = nodes.emplace_back(create_node(reason, 10));
+    node.status.id = static_cast<ReplicaId>(nodes.size());
+    node.status.membership = membership;
+    node.details.emplace().result_state = result_state;
+  };
+  add_node(WaitReason::kElection, ResultState::kDiverged);
+  add_node(WaitReason::kElection, ResultState::kOutvoted);
+  EXPECT_EQ(advise_on_recovery(nodes), get_explanation(WaitReason::kNoMajority));
+  add_node(WaitReason::kElection, ResultState::kDiverged);
+  EXPECT_EQ(advise_on_recovery(nodes), get_explanation(WaitReason::kElection));
+  add_node(WaitReason::kNoMajority, ResultState::kConsistent);
+  EXPECT_EQ(advise_on_recovery(nodes), get_explanation(WaitReason::kNoMajority));
+}
+
 TEST(RecoveryAdviceTest, DamagedVotersAreNamedIfNoMajorityIsLeft) {
   std::array nodes{create_node(WaitReason::kNoMajority, 10), create_node(WaitReason::kAwaitingRepair, 0)};
   nodes[0].status.membership.add_member({.id = 3, .is_voter = 1});
