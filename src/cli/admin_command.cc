@@ -12,6 +12,7 @@
 #include "cli/member_commands.h"
 #include "cli/operation_commands.h"
 #include "cli/seal_commands.h"
+#include "client/recovery_advice.h"
 #include "operations/state_comparison.h"
 #include "os/linux_clock.h"
 
@@ -40,6 +41,12 @@ void allow_bare_majority(AdminSession& session, const BareMajorityArguments& arg
   std::erase_if(nodes,
                 [](const NodeStatus& node) { return !has_answered(node) || node.status.role == Role::kObserver; });
   if (nodes.empty()) throw_error("no replica answers ({}); see `flatlog status`", first_error);
+  const auto awaits_moved_replica = [](const NodeStatus& node) {
+    return node.status.wait_reason == WaitReason::kMovedReplica ||
+           node.status.wait_reason == WaitReason::kReturnedReplica;
+  };
+  if (!arguments.are_previous_hosts_erased && std::ranges::any_of(nodes, awaits_moved_replica))
+    log_message(LogLevel::kWarning, "this permission does not count moved replicas: {}", advise_on_recovery(nodes));
   const BareMajorityRequest request{arguments.duration_ms * kMillisecond};
   std::vector<ReplicaId> ids = session.send_to_nodes(nodes, RequestType::kAllowBareMajority, request);
   if (arguments.are_previous_hosts_erased) {

@@ -41,6 +41,7 @@ int main(int argc, char** argv) try {
   CHECK(!file.fail());
   file >> build.settings.parameters[0];  // Optional.
   StateMachineType payments = make_payment_type(build);
+  payments.default_options = {{"payment_timeout_ms", 0}, {"retry_count", 0}};
   payments.capacity_names = {"max_payments"};
   payments.parameter_names = {"payment_timeout_ms"};
   payments.result_names = {"ok", "payments_full"};

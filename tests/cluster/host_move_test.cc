@@ -53,6 +53,10 @@ TEST(HostMoveTest, BareMajorityWithAMovedReplicaNeedsItsOwnOption) {
   cluster.get_nodes().start_node(2);
   wait_for_advice(cluster, "allow-bare-majority --previous-hosts-erased`. Replicas on another host or directory: 2");
   cluster.run_request({"admin", "allow-bare-majority"});
+  wait_until("the warning that names the option", [&] {
+    return cluster.run_command({"admin", "allow-bare-majority"}).error.find("--previous-hosts-erased") !=
+           std::string::npos;
+  });
   EXPECT_THAT(cluster.run_command({"status", "--wait-ms", "3000"}), FailsWith("no leader"));
   cluster.run_request({"admin", "allow-bare-majority", "--previous-hosts-erased"});
   EXPECT_EQ(cluster.read_balance(1), 100);

@@ -130,6 +130,24 @@ TEST(ReplacementTest, WritesNoOptionFromAnEmbeddedStateMachinesParameter) {
   EXPECT_THAT(OperatorHost(cluster).write_replica_files(1).state_machine_options, testing::IsEmpty());
 }
 
+TEST(ReplacementTest, WritesTheLeadersOptionsOfAnEmbeddedStateMachine) {
+  TestCluster cluster({.replica_count = 1, .state_machine = "payments"});
+  const OperatorHost host(cluster);
+  const auto add_options = [](const std::filesystem::path& path, const std::string& lines) {
+    const std::string header = "\n[payments]\n";
+    std::string text = read_file(path);
+    std::ofstream(path) << text.replace(text.find(header), header.size(), header + lines);
+  };
+  add_options(host.get_config_path(), "payment_timeout_ms = 1000\nretry_count = 3\n");
+  add_options(cluster.get_config_path(), "payment_timeout_ms = 5000\n");
+  std::ofstream(cluster.get_directory() / "node-1.build") << "1 1 0 0 0 5000000000";
+  LocalCluster servers({cluster.get_config_path(), FLATLOG_EMBEDDED_SERVER});
+  cluster.get_nodes().format_replicas();
+  servers.start_node(1);
+  cluster.wait_for_leader();
+  EXPECT_EQ(host.write_replica_files(1).state_machine_options, (StateMachineOptions{{"payment_timeout_ms", 5000}}));
+}
+
 TEST(ReplacementTest, AddsNoLearnerWhoseCertificateItCannotWrite) {
   TestCluster cluster({.replica_count = 1, .init_arguments = {"--tls"}});
   cluster.start_cluster();
