@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <sstream>
+#include <utility>
 
 #include "base/check.h"
 #include "config/config_keys.h"
@@ -23,14 +24,19 @@ bool is_shared_key(std::string_view name) {
   return find_cluster_key(name) != nullptr && std::ranges::count(kLocalKeys, name) == 0;
 }
 
-std::string format_shared_keys(const Config& config, std::size_t max_size_bytes) {
+std::string format_shared_keys(const Config& config, const StateMachineOptions& default_options,
+                               std::size_t max_size_bytes) {
   std::ostringstream text;
   for (const Key<Config>& key : get_cluster_keys()) {
     if (is_shared_key(key.name)) text << key.name << " = " << key.codec.format_value(config) << '\n';
   }
   toml::table options;
-  for (const auto& [name, value] : config.state_machine_options) options.insert(name, static_cast<std::int64_t>(value));
-  text << "[options]\n" << options << '\n';
+  toml::table defaults;
+  for (const auto& option : config.state_machine_options) {
+    const bool is_default = std::ranges::count(default_options, option) > 0;
+    (is_default ? defaults : options).insert(option.first, static_cast<std::int64_t>(option.second));
+  }
+  text << "[options]\n" << options << "\n[defaults]\n" << defaults << '\n';
   return text.view().size() <= max_size_bytes ? text.str() : "";
 }
 
@@ -38,11 +44,15 @@ std::optional<Config> apply_shared_keys(Config config, std::string_view text) {
   try {
     const toml::table root = toml::parse(text);
     const toml::table* options = root["options"].as_table();
-    if (options == nullptr) return std::nullopt;
+    const toml::table* defaults = root["defaults"].as_table();
+    if (options == nullptr || defaults == nullptr) return std::nullopt;
     for (const auto& [name, value] : root) {
       if (is_shared_key(name)) set_cluster_key(config, name, value);
     }
-    config.state_machine_options.clear();
+    const StateMachineOptions file_options = std::exchange(config.state_machine_options, {});
+    for (const auto& [name, value] : *defaults) {
+      if (file_options.contains(std::string(name))) set_state_machine_key(config, nullptr, name, value);
+    }
     for (const auto& [name, value] : *options) set_state_machine_key(config, nullptr, name, value);
     return config;
   } catch (const toml::parse_error&) {

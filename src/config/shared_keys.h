@@ -11,12 +11,13 @@ namespace flatlog {
 
 bool is_shared_key(std::string_view name);
 
-// Returns TOML text with the shared keys, and the state machine's options in the table `options`. Returns an empty
-// string if that would exceed `max_size_bytes`.
-std::string format_shared_keys(const Config& config, std::size_t max_size_bytes);
+// Returns TOML text with the shared keys. The state machine's options are in the table `defaults` if they have their
+// values in `default_options`, and otherwise in `options`. Returns an empty string if that exceeds `max_size_bytes`.
+std::string format_shared_keys(const Config& config, const StateMachineOptions& default_options,
+                               std::size_t max_size_bytes);
 
-// Returns `config` with the keys and exactly the options of `text`, which format_shared_keys of any version has
-// written. Returns nullopt if `text` is empty, or has an invalid value.
+// Returns `config` with the keys and options of `text`, which format_shared_keys of any version has written. It adds
+// no option that has its default. Returns nullopt if `text` is empty, or has an invalid value.
 std::optional<Config> apply_shared_keys(Config config, std::string_view text);
 
 }  // namespace flatlog

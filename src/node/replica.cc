@@ -104,7 +104,7 @@ struct Replica::Parts final : StatusSource {
                        !environment.is_embedded && serving_state.has_tables()),
         fetcher(view, fetch_receiver, environment.load_changed_config, &code_tracker),
         stream_server(view, fetcher.get_offers()),
-        clients(view, *this, environment.client_agent_count, random(), environment.arena) {
+        clients(view, type, *this, environment.client_agent_count, random(), environment.arena) {
     agents.client_agents = clients.get_client_agents();
     agents.datagram_workers = clients.get_datagram_workers();
     create_peer_agents(environment);

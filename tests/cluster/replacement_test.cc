@@ -145,7 +145,8 @@ TEST(ReplacementTest, WritesTheLeadersOptionsOfAnEmbeddedStateMachine) {
   cluster.get_nodes().format_replicas();
   servers.start_node(1);
   cluster.wait_for_leader();
-  EXPECT_EQ(host.write_replica_files(1).state_machine_options, (StateMachineOptions{{"payment_timeout_ms", 5000}}));
+  EXPECT_EQ(host.write_replica_files(1).state_machine_options,
+            (StateMachineOptions{{"payment_timeout_ms", 5000}, {"retry_count", 0}}));
 }
 
 TEST(ReplacementTest, AddsNoLearnerWhoseCertificateItCannotWrite) {

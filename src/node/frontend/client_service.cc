@@ -18,8 +18,8 @@ ClientAgent::Limits get_agent_limits(const Config& config, std::size_t agent_cou
 
 }  // namespace
 
-ClientService::ClientService(const ReplicaView& replica, const StatusSource& status, std::size_t worker_count,
-                             std::uint64_t random_seed, Arena& arena)
+ClientService::ClientService(const ReplicaView& replica, const StateMachineType& type, const StatusSource& status,
+                             std::size_t worker_count, std::uint64_t random_seed, Arena& arena)
     : sockets_(replica.network.create_node_sockets(worker_count)),
       channels_(arena, worker_count * get_agent_limits(replica.config, worker_count).get_slot_count(), random_seed),
       datagram_replies_(arena, replica.config.queue_size_bytes / sizeof(DatagramReply)),
@@ -29,14 +29,15 @@ ClientService::ClientService(const ReplicaView& replica, const StatusSource& sta
               .request_interval = request_interval_,
               .repeat_count = repeat_count_,
               .channel_slot_count = channels_.get_slot_count()} {
-  const ClientAgent::SharedParts shared{status,
-                                        connections_,
-                                        admitted_connection_count_,
-                                        active_connection_count_,
-                                        request_interval_,
-                                        sockets_ == nullptr ? nullptr : &channels_,
-                                        [this] { return count_requests().datagram_count; },
-                                        format_shared_keys(replica.config, kMaxReplyBytes - sizeof(ReplyHeader))};
+  const ClientAgent::SharedParts shared{
+      status,
+      connections_,
+      admitted_connection_count_,
+      active_connection_count_,
+      request_interval_,
+      sockets_ == nullptr ? nullptr : &channels_,
+      [this] { return count_requests().datagram_count; },
+      format_shared_keys(replica.config, type.default_options, kMaxReplyBytes - sizeof(ReplyHeader))};
   const std::span<SocketReadTime> read_times = arena.allocate_array<SocketReadTime>(worker_count);
   for (std::uint32_t index = 0; index < worker_count; ++index) {
     client_agents_.push_back(

@@ -11,8 +11,8 @@ namespace flatlog {
 // Everything between the clients and the sequencer: `worker_count` datagram workers, and as many client agents.
 class ClientService {
  public:
-  ClientService(const ReplicaView& replica, const StatusSource& status, std::size_t worker_count,
-                std::uint64_t random_seed, Arena& arena);
+  ClientService(const ReplicaView& replica, const StateMachineType& type, const StatusSource& status,
+                std::size_t worker_count, std::uint64_t random_seed, Arena& arena);
 
   [[nodiscard]] const ClientQueues& get_queues() const { return queues_; }
   [[nodiscard]] std::vector<Agent*> get_client_agents() const { return list_agents(client_agents_); }
