@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <utility>
@@ -25,6 +26,10 @@ bool is_visible_ascii(char character) { return character > ' ' && character <= '
 bool starts_with_combining_mark(std::string_view text) {
   const std::string_view bytes = text.substr(0, 2);
   return bytes >= "\xCC\x80" && bytes <= "\xCD\xAF" && bytes.size() == 2 && (bytes[1] & 0xC0) == 0x80;
+}
+
+bool starts_with_unaccented_ascii(std::string_view text) {
+  return is_visible_ascii(text.front()) && !starts_with_combining_mark(text.substr(1));
 }
 
 std::uint8_t get_encoding_flags(std::string_view text) {
@@ -51,6 +56,21 @@ std::uint64_t hash_string(std::string_view text) {
   return text.empty() ? 0 : compute_checksum(std::as_bytes(std::span(text)), 0);
 }
 
+// Omits each whole word that has a `?` or a non-ASCII byte, because a character's second byte in Shift_JIS, GBK and
+// Big5 can be any from `@` on.
+std::uint64_t hash_portable_text(std::string_view text, std::string& buffer) {
+  const auto is_word_byte = [](char byte) { return static_cast<std::uint8_t>(byte) >= '?'; };
+  const auto is_portable = [](char byte) { return byte != '?' && is_visible_ascii(byte); };
+  buffer.clear();
+  for (std::string_view rest = text; !rest.empty();) {
+    const std::string_view word(rest.begin(), std::ranges::find_if_not(rest, is_word_byte));
+    if (word.empty() && starts_with_unaccented_ascii(rest)) buffer += rest.front();
+    if (std::ranges::all_of(word, is_portable)) buffer += word;
+    rest.remove_prefix(std::max<std::size_t>(word.size(), 1));
+  }
+  return hash_string(buffer);
+}
+
 void append_bytes(std::vector<std::byte>& output, Bytes bytes) {
   output.insert(output.end(), bytes.begin(), bytes.end());
 }
@@ -60,16 +80,19 @@ void append_bytes(std::vector<std::byte>& output, Bytes bytes) {
 TextChecksums hash_text(std::string_view text, std::string& buffer) {
   buffer.clear();
   for (std::string_view rest = text; !rest.empty(); rest.remove_prefix(1)) {
-    if (is_visible_ascii(rest.front()) && !starts_with_combining_mark(rest.substr(1))) buffer += rest.front();
+    if (starts_with_unaccented_ascii(rest)) buffer += rest.front();
   }
   const std::uint64_t ascii_checksum = hash_string(buffer);
-  const std::uint64_t portable_checksum = std::erase(buffer, '?') == 0 ? ascii_checksum : hash_string(buffer);
-  if (buffer.size() == text.size()) return {ascii_checksum, ascii_checksum, ascii_checksum};
+  if (buffer.size() == text.size() && buffer.find('?') == std::string::npos) {
+    return {ascii_checksum, ascii_checksum, ascii_checksum};
+  }
+  const std::uint8_t encoding_flags = get_encoding_flags(text);
+  const std::uint64_t portable_checksum = encoding_flags == 0 ? ascii_checksum : hash_portable_text(text, buffer);
   buffer.clear();
   for (std::string_view rest = text; !rest.empty(); rest.remove_prefix(1)) {
     if (!rest.starts_with("\r\n")) buffer += rest.front() == '\r' ? '\n' : rest.front();
   }
-  return {hash_string(buffer), ascii_checksum, portable_checksum, get_encoding_flags(text)};
+  return {hash_string(buffer), ascii_checksum, portable_checksum, encoding_flags};
 }
 
 ClearingHasher::ClearingHasher(std::string batch_name) : batch_name_(std::move(batch_name)) {

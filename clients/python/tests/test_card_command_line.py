@@ -142,6 +142,19 @@ def test_copy_with_replaced_characters_is_refused_under_another_name(open_ledger
     assert get_posted(ledger) == [-5, 5, 0]
 
 
+@pytest.mark.parametrize(("encoding", "reference"), [("cp932", "セブン-イレブン 渋谷店"), ("gbk", "國際機場免稅店 T2"),
+                                                     ("cp950", "ABC統一超商 台北店")])
+def test_double_byte_copy_is_refused_under_another_name(open_ledger, encoding, reference):
+    cluster, ledger = open_ledger()
+    text = HEADER.strip() + f",reference\n1,2,5,840,{reference}1\n"
+    assert load_bytes(cluster.config_path, text.encode()).returncode == 0
+    assert "in another encoding" in load_bytes(cluster.config_path, text.encode(encoding), name="tuesday").stderr
+    assert get_posted(ledger) == [-5, 5, 0]
+    other_text = text.replace("1\n", "2\n")
+    assert load_bytes(cluster.config_path, other_text.encode(encoding), name="friday").returncode == 0
+    assert get_posted(ledger) == [-10, 10, 0]
+
+
 def test_file_without_rows_binds_no_name(open_ledger):
     cluster, ledger = open_ledger()
     for text in (HEADER, HEADER + "1,2,5,840\n"):
