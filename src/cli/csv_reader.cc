@@ -277,6 +277,22 @@ void check_title(std::string_view title, std::uint64_t header_number) {
   }
 }
 
+// An unescaped quote at the start of one cell, and another at the end of a later row's, make valid CSV of fewer rows.
+void check_joined_rows(const CsvRow& row, char delimiter) {
+  for (const CsvCell& cell : row.cells) {
+    if (std::ranges::count(cell.text, delimiter) + 1 < std::ssize(row.cells)) continue;
+    if (get_line_size(cell.text) == cell.text.size()) continue;
+    std::size_t integer_count = 0;
+    for (std::string_view rest = cell.text; !rest.empty(); rest.remove_prefix(get_line_size(rest)))
+      integer_count += count_integers(rest.substr(0, get_line_size(rest)), delimiter);
+    if (integer_count >= kMinDataIntegerCount) {
+      throw_error(
+          "row {} has other rows inside its cell {}; write a quote in a text as two, and put that text in quotes",
+          row.number, &cell - row.cells.data() + 1);
+    }
+  }
+}
+
 // Each block is split into cells at once. It learns its row numbers from the block before it.
 void read_blocks(TextFile& file, char delimiter, std::uint64_t header_number,
                  const std::function<std::unique_ptr<CsvBlockReader>()>& create_block_reader) {
@@ -285,7 +301,11 @@ void read_blocks(TextFile& file, char delimiter, std::uint64_t header_number,
     const RowBlock block = CsvParser(delimiter).parse_block(block_text);
     const std::uint64_t earlier_count = earlier_rows.valid() ? earlier_rows.get() : header_number;
     rows_until_end.set_value(earlier_count + block.row_count);
-    block.visit_rows(earlier_count, [&](const CsvRow& row) { reader->add_row(row); });
+    const bool has_quotes = block_text.find('"') != std::string::npos;
+    block.visit_rows(earlier_count, [&](const CsvRow& row) {
+      if (has_quotes) check_joined_rows(row, delimiter);
+      reader->add_row(row);
+    });
     if (!block.is_valid) throw_error("row {} has a misplaced or unclosed quote", earlier_count + block.row_count + 1);
     return reader;
   };

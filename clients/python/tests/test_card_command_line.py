@@ -259,6 +259,8 @@ def test_declined_rows_are_named_and_the_others_are_applied(open_ledger):
     (HEADER + "1,2,5\n", "row 2 has 3 cells"),
     (HEADER + "1,2,5,840\nTotal,,5,\n", "row 3: account"),
     (HEADER + '1,2,5,840\n1,2,"5,840\n', "row 3 has a misplaced or unclosed quote"),
+    (HEADER.strip() + ',reference\n1,2,5,840,"Bob\n1,2,6,840,TV 55"\n', "row 2 has other rows inside its cell 5"),
+    ('account;counterparty;reference;amount;currency\r1;2;"a;5;840\r1;2;b";6;840\r', "rows inside its cell 3"),
     (HEADER + 3 * f"1,2,{2**63 - 1},840\n", "row 4: amount"),
     ("hold_id," + HEADER + f"{123456789012345 * 10**23},1,2,5,840\n", "row 2: hold_id"),
     ("type," + HEADER + "refund,1,2,5,840\n", 'row 1 has the unknown column "type"'),
@@ -271,6 +273,13 @@ def test_invalid_file_is_refused_without_a_cluster(tmp_path, text, message):
     run_flatlog("init", "--directory", tmp_path, "--base-port=0")
     process = load_bytes(tmp_path / "cluster.toml", text.encode())
     assert process.returncode == 1 and message in process.stderr and "nothing was booked" in process.stderr
+
+
+def test_reference_may_have_line_breaks_or_many_numbers(tmp_path):
+    run_flatlog("init", "--directory", tmp_path, "--base-port=0")
+    references = ["12, Main Street, Floor 3\nSpringfield, IL, 62701", "1,2,3,4,5,6", "1\n2\n3\n4"]
+    text = HEADER.strip() + ",reference\n" + "".join(f'1,2,5,840,"{reference}"\n' for reference in references)
+    assert json.loads(load_bytes(tmp_path / "cluster.toml", text.encode(), "--check").stdout)["row_count"] == 3
 
 
 def test_long_numbers_that_end_in_zeros_are_accepted_with_evidence(tmp_path):
