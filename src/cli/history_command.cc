@@ -25,6 +25,7 @@ struct HistoryArguments {
 void print_history(std::string_view resource, HistoryArguments arguments) {
   const Address address = service::parse_address(arguments.server_address, "--server");
   const service::Transport transport(load_config(arguments.request.config_path), arguments.request.certificate_name);
+  Json first_index;  // Of the first page, since a later ascending one claims only its cursor's index.
   for (;;) {
     std::string target = fmt::format("/{}/{}?order={}&limit={}", resource, arguments.id,
                                      arguments.is_descending ? "desc" : "asc", std::min(arguments.limit, kMaxPageSize));
@@ -42,8 +43,10 @@ void print_history(std::string_view resource, HistoryArguments arguments) {
     for (const Json& event : page.at("events")) lines += event.dump() + "\n";
     write_standard_output(lines);
     arguments.limit -= page.at("events").size();
+    if (first_index.is_null() || arguments.is_descending) first_index = page.at("first_index");
     if (page.at("next_cursor").is_null() || arguments.limit == 0) {
       page.erase("events");
+      page["first_index"] = first_index;
       return print_json(page);
     }
     arguments.parameters["cursor"] = std::stoull(page.at("next_cursor").get<std::string>());

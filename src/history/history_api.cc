@@ -81,6 +81,7 @@ class Parameters {
 
 struct HistoryRequest {
   HistoryQuery query;
+  Index first_index = 0;  // The page claims no earlier event.
   Index min_index = 0;
   Index to_index = kMaxQueryIndex;
   std::optional<Offset> required_offset;  // It is an error if the events from here on are not retained.
@@ -134,6 +135,8 @@ HistoryRequest parse_request(std::string_view target) {
       request.to_index = std::min(request.to_index, request.min_index);
     } else {
       query.first_offset = std::max(query.first_offset, *cursor);
+      // The instance that served the first page may retain less.
+      request.first_index = *cursor / kMaxEventsPerEntry;
     }
   }
   parameters.check_all_taken();
@@ -186,7 +189,7 @@ std::string find_page(const HistoryApi& api, HistoryRequest request) {
   const events::EntryPosition first = api.store.get_status().first;
   check_retention(request, first);
   fmt::memory_buffer fields;
-  append_json_field(fields, "first_index", first.index + 1);
+  append_json_field(fields, "first_index", std::max(first.index + 1, request.first_index));
   append_json_field(fields, "complete_index", complete_index);
   return fmt::format("{}]{},\"next_cursor\":{}}}\n", body, std::string_view(fields.data(), fields.size()),
                      next_offset ? fmt::format("\"{}\"", *next_offset) : "null");

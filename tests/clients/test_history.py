@@ -107,6 +107,16 @@ def test_cursor_fails_on_an_instance_that_is_behind_and_claims_no_newer_events(s
     assert len(last_page["events"]) == 25 and last_page["complete_index"] <= first_page["complete_index"]
 
 
+def test_ascending_page_claims_no_events_before_its_cursor(start_cluster, create_instance):
+    cluster = start_cluster()
+    last_index = execute_commands(cluster, make_deposits(1) * 100)
+    older, newer = start_history(create_instance(cluster)), start_history(create_instance(cluster), "--from", 50)
+    first_page = fetch_page(newer, f"/accounts/1?limit=5&min_index={last_index}")[1]
+    last_page = fetch_page(older, f"/accounts/1?cursor={first_page['next_cursor']}&min_index={last_index}")[1]
+    assert first_page["first_index"] == 50
+    assert last_page["first_index"] == last_page["events"][0]["index"]
+
+
 @pytest.mark.parametrize("repairs_with_history", [True, False])
 def test_index_is_rebuilt_after_a_repair_that_starts_earlier(start_cluster, create_instance, repairs_with_history):
     cluster = start_cluster()
