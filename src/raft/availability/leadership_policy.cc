@@ -84,8 +84,14 @@ const Peer* LeadershipPolicy::find_best_voter(Predicate is_suitable, Getter get_
 // A new leader serves nothing until it has applied its backlog.
 const Peer* LeadershipPolicy::find_transfer_target(ReplicaId target_id, ApplyHealth max_apply) const {
   const auto is_suitable = [&](const Peer& peer, const PeerHealth& health) {
+    // The entries in flight to a distant voter are no lag. Its last sample is up to two round trips old.
+    const Progress& progress = replicator_.get_progress(peer);
+    const bool lags_by_round_trip =
+        health.log == LogHealth::kKeepingUp &&
+        context_.now_ns - progress.reached_target_ns < 3 * progress.pacer.get_min_round_trip_ns();
+    const bool is_caught_up = health.log == LogHealth::kCaughtUp || (target_id != 0 && lags_by_round_trip);
     return (target_id == 0 ? health.can_store_entries() : peer.id == target_id) &&
-           health.link == LinkHealth::kCurrent && health.log == LogHealth::kCaughtUp && health.apply <= max_apply;
+           health.link == LinkHealth::kCurrent && is_caught_up && health.apply <= max_apply;
   };
   return find_best_voter(is_suitable, [&](const Peer& peer) {
     const Progress& progress = replicator_.get_progress(peer);

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "simulation/scenarios/scenario.h"
+#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -42,7 +43,7 @@ class SlowMinorityScenario : public Scenario {
   Nanoseconds offer_load(Nanoseconds duration_ns) {
     Nanoseconds max_wait_ns = 0;
     for (const Nanoseconds end_ns = get_now_ns() + duration_ns; get_now_ns() < end_ns;) {
-      submit_times_ns_[get_client().submit_command()] = get_now_ns();
+      submit_times_ns_[get_client().submit_command(command_size_bytes_)] = get_now_ns();
       advance_time(kCommandIntervalNs);
       std::erase_if(submit_times_ns_,
                     [&](const auto& item) { return get_history().get_outcome(item.first) == Status::kOk; });
@@ -97,6 +98,7 @@ class SlowMinorityScenario : public Scenario {
     return {ids.begin(), ids.end()};
   }
 
+  std::size_t command_size_bytes_ = 64;
   std::map<CommandId, Nanoseconds> submit_times_ns_;
 };
 
@@ -145,6 +147,35 @@ TEST_F(SlowMinorityScenario, LeadershipReturnsToAPreferredVoterOnlyWhileItIsFast
     offer_load(12 * kSecond);
     EXPECT_EQ(get_cluster().find_leader(), 3);
   }
+}
+
+// The bytes in flight exceed the lag up to which a voter counts as caught up.
+TEST_F(SlowMinorityScenario, DistantVoterGetsLeadershipUnderLoad) {
+  for (const bool is_preferred : {false, true}) {
+    ClusterOptions options = get_options(3);
+    options.config.election_timeout_ns = 300 * kMillisecond;
+    options.config.segment_size_bytes = 4 * kMebibyte;
+    options.leader_priorities = {1, 1, is_preferred ? 9U : 1U};
+    start_without_load(options);
+    inject_fault(Fault::kSlowOutboundLink, 3, 70 * kMillisecond);
+    command_size_bytes_ = 4000;
+    offer_load(11 * kSecond);  // Until the leader has forgotten the previous round trip.
+    if (!is_preferred) {
+      EXPECT_EQ(send_member_request(1, RequestType::kTransferLeadership, 3).header.reason, Reason::kNone);
+    }
+    offer_load(2 * kReturnDelayNs);
+    EXPECT_EQ(get_cluster().find_leader(), 3) << "is_preferred=" << is_preferred;
+  }
+}
+
+TEST_F(SlowMinorityScenario, KnownIssueLeadershipDoesNotReturnOverARoundTripOf280Ms) {
+  ClusterOptions options = get_options(3);
+  options.config.election_timeout_ns = 600 * kMillisecond;
+  options.leader_priorities = {1, 1, 9};
+  start_without_load(options);
+  inject_fault(Fault::kSlowOutboundLink, 3, 280 * kMillisecond);
+  offer_load(5 * kReturnDelayNs);
+  check_known_issue(get_cluster().find_leader() == 3, "the age of a voter's apply sample includes its round trip");
 }
 
 TEST_F(SlowMinorityScenario, ShortPeriodsOfSlowWritesDoNotPreventTheReturn) {
