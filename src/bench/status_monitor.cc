@@ -1,7 +1,7 @@
 #include "bench/status_monitor.h"
 
 #include <algorithm>
-#include <deque>
+#include <map>
 
 #include "bench/polled_connection.h"
 #include "bench/progress.h"
@@ -76,15 +76,20 @@ StatusMonitor::StatusMonitor(const Config& config, Network& network, EventLog& e
 }
 
 void StatusMonitor::poll_nodes(const Config& config, Network& network, const std::stop_token& stop) {
-  std::deque<NodePoller> pollers;
-  for (const NodeConfig& node : config.nodes) pollers.emplace_back(network, node);
+  std::map<ReplicaId, NodePoller> pollers;
+  for (const NodeConfig& node : config.nodes) pollers.try_emplace(node.id, network, node);
   while (!stop.stop_requested()) {
-    for (NodePoller& poller : pollers) poller.send_request(read_monotonic_ns());
+    for (auto& [id, poller] : pollers) poller.send_request(read_monotonic_ns());
     sleep_for(kReplyDelayNs);
-    for (NodePoller& poller : pollers) {
+    for (auto& [id, poller] : pollers) {
       const std::optional<ReplicaStatus> status = poller.receive_status();
+      if (!status) continue;
+      for (const Member& member : status->membership.get_members()) {
+        if (!pollers.contains(member.id))
+          pollers.try_emplace(member.id, network, NodeConfig{.id = member.id, .address = member.address});
+      }
       const std::scoped_lock lock(mutex_);
-      if (status) history_.record_status(*status, read_monotonic_ns(), poller.get_details());
+      history_.record_status(*status, read_monotonic_ns(), poller.get_details());
     }
     sleep_for(kPollIntervalNs - kReplyDelayNs);
   }

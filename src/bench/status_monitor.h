@@ -11,8 +11,8 @@
 
 namespace flatlog::bench {
 
-// Polls every node's status on a thread of its own. It keeps its connections open, because a connection per
-// request would load the hot threads that are being measured. Thread-safe.
+// Polls the status of every configured node and member on a thread of its own. It keeps its connections open, because a
+// connection per request would load the hot threads that are being measured. Thread-safe.
 class StatusMonitor {
  public:
   static constexpr Nanoseconds kPollIntervalNs = 20 * kMillisecond;

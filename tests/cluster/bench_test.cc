@@ -217,6 +217,20 @@ TEST_F(BenchTest, VerifiesConcurrentAndRepeatedRunsOnAnExistingCluster) {
   EXPECT_EQ(cluster.read_balance(1), 70);
 }
 
+TEST_F(BenchTest, FindsALeaderThatItsFileLacks) {
+  TestCluster cluster({.overrides = {"ledger.max_accounts=600"}});
+  cluster.start_cluster();
+  const std::string text = read_file(cluster.get_config_path());
+  const std::filesystem::path outdated_path = cluster.get_directory() / "outdated.toml";
+  std::ofstream(outdated_path) << text.substr(0, text.rfind("[[replica]]"));
+  wait_until("the transfer to replica 3",
+             [&] { return cluster.run_command({"admin", "transfer-leadership", "--replica", "3"}).exit_status == 0; });
+  const CommandResult result =
+      run_flatlog({"bench", "--workload", write_workload(""), "--config", outdated_path, "--json"});
+  ASSERT_THAT(result, Succeeds());
+  EXPECT_EQ(result.parse_json()["verified"], true);
+}
+
 TEST_F(BenchTest, CountsItsLockAccountAlthoughTheLeaderStatusLags) {
   // A replica refreshes its status once per heartbeat interval.
   TestCluster cluster({.overrides = {"ledger.max_accounts=500", "heartbeat_interval_ms=300"}});
