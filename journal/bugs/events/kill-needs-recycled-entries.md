@@ -14,12 +14,13 @@ A save is also due after a 64th of the volume, which bounds them. They never tak
 event would delay a new directory, which starts at the oldest entry that the nodes retain.
 
 **Cost.** Each entry is written once more, with two more syncs for each block. A stalled disk reaches the memory limit about twice as soon.
-`scripts/measure_events.py peak.toml --rate 306000 --duration-s 6 --lag` ran alternately on a shared machine with emulated storage (not durable). Each run followed 300,000 entries/s.
+`scripts/measure_events.py --rate 306000 --duration-s 6 --lag` ran alternately on a shared machine with emulated storage (not durable). Each run followed 300,000 entries/s.
 
-| | Cores | Consumer's lag, p99 |
-|---|---|---|
-| Before | 0.87, 0.68 | 30, 59 ms |
-| After | 0.93, 0.95 | 18, 5 ms |
+| Workload | Before: cores | Lag, p50 and p99 | After: cores | Lag, p50 and p99 |
+|---|---|---|---|---|
+| `peak.toml` | 0.87, 0.68 | 1.2 and 30 ms; 1.4 and 59 ms | 0.93, 0.95 | 1.4 and 18 ms; 1.0 and 5 ms |
+| `peak.toml --consumers 4` | 1.72 | 1.9 and 17 ms | 1.83 | 2.7 and 25 ms |
+| `card-day.toml --history` | 4.83 | 1.3 and 14 ms | 4.94 | 4.1 and 38 ms |
 
 **Remains.** An instance without a snapshot, during its first save or on a full volume, depends on a node's. `test_instance_that_is_killed_during_its_first_save_continues` is an expected failure.
 
