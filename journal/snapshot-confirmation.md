@@ -29,8 +29,8 @@ frees the log. So such a node, or one with a damaged file, published without con
 A notice is accepted only while the log is unusable. A record is better, because it also stops a later replay by a changed executable.
 
 **Limits.** A log that a leader of 0.3.0 wrote has no bound on the distance between records, and the leader does not know an observer's ring. If
-such a distance exceeds the ring of a node whose log is full, that node needs a larger ring or a rebuild. A second save after a failed read-back
-has less look-ahead; a restart restores it. `ObserverRingScenario.KnownIssueObserverWithAFullLogNeedsTheRecordInItsRing` is the expected failure; with a second instance, that scenario does not stall.
+such a distance exceeds the ring of a node whose log is full, that node [needs another's snapshot](bugs/storage/small-ring-misses-the-confirmation.md). A second save after a failed read-back
+has less look-ahead; a restart restores it. `SmallRingScenario.KnownIssueObserverWithAFullLogNeedsTheRecordInItsRing` is the expected failure; with a second instance, that scenario does not stall.
 
 A leader of 0.3.0 sends no notice, so at first commits stopped if its majority needed the full follower.
 

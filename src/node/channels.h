@@ -142,6 +142,9 @@ struct PeerChannel {
   std::atomic<Connection*> accepted = nullptr;
 };
 
+// From FetchTarget::submit_entries: the replica has discarded entries, because only a later snapshot can free its log.
+struct SnapshotNeeded {};
+
 // Committed entries and snapshots from the fetcher.
 struct FetchChannel {
   enum class InstallStage : std::uint8_t {
@@ -157,6 +160,7 @@ struct FetchChannel {
   RecordQueue entries;  // A Term, followed by entries.
   std::atomic<bool> is_fetch_needed = false;
   std::atomic<bool> has_rejected_entries = false;
+  std::atomic<bool> needs_snapshot = false;  // See SnapshotNeeded.
   std::atomic<InstallStage> install_stage = InstallStage::kIdle;
   Term install_term = 0;
   EntryId install_id;

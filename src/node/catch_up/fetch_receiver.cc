@@ -24,6 +24,7 @@ void FetchReceiver::sleep_poll_interval() { replica_.clock.sleep_for(replica_.co
 EntryId FetchReceiver::wait_for_committed_id() {
   while (channel_.entries.has_records()) sleep_poll_interval();
   channel_.has_rejected_entries = false;
+  channel_.needs_snapshot = false;
   const Index commit_index = replica_.published.commit_index;
   while (replica_.published.freshness.load().committed_id.index < commit_index) sleep_poll_interval();
   return replica_.published.freshness.load().committed_id;
@@ -36,6 +37,7 @@ std::size_t FetchReceiver::get_max_submit_bytes() const {
 bool FetchReceiver::submit_entries(Term term, Bytes entries) {
   while (!entries.empty() && !channel_.entries.push_record(term, entries)) sleep_poll_interval();
   channel_.entries.publish_records();
+  if (channel_.needs_snapshot) throw SnapshotNeeded();
   return !channel_.has_rejected_entries;
 }
 

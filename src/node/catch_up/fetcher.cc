@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/logging.h"
+#include "node/channels.h"
 #include "storage/files.h"
 
 namespace flatlog {
@@ -77,6 +78,11 @@ void Fetcher::run_step() {
     try {
       fetch_entries();
     } catch (const IndexNotRetained&) {
+      fetch_snapshot();
+    } catch (const SnapshotNeeded&) {
+      parallel_fetch_.reset();
+      replica_.clock.sleep_for(replica_.config.election_timeout_ns);  // This repeats until a source has a later one.
+      seek_after_committed_entry(*stream_, target_, replica_.published);
       fetch_snapshot();
     }
   } catch (const LogConflict&) {

@@ -309,8 +309,11 @@ std::size_t Sequencer::receive_fetched_entries() {
   const Bytes record = fetch.entries.peek_record();
   if (record.empty()) return 0;
   const InputStatus status = raft_.handle_committed_entries(load_struct<Term>(record), record.subspan(sizeof(Term)));
-  if (status == InputStatus::kRetry) return 0;
-  if (status == InputStatus::kRejected) fetch.has_rejected_entries = true;
+  if (status == InputStatus::kRetry) {
+    if (!is_confirmation_beyond_ring()) return 0;
+    fetch.needs_snapshot = true;
+  }
+  if (status != InputStatus::kDone) fetch.has_rejected_entries = true;
   fetch.entries.pop_record();
   return 1;
 }
@@ -357,6 +360,14 @@ bool Sequencer::must_await_snapshot() const {
   return unwritten_bytes > get_max_unstorable_bytes(config_.ring_size_bytes) &&
          admission_.is_log_full(unwritten_bytes) &&
          parts_.replica.tasks.confirmation.awaited_index <= auditor_.get_confirmed_index();
+}
+
+// The record that would confirm the written snapshot fits in neither the log nor the ring, which happens only with a
+// ring that the leader did not consider.
+bool Sequencer::is_confirmation_beyond_ring() const {
+  return disk_.is_log_full && !disk_.has_deleted_file && parts_.ring.get_free_bytes() < kMaxEntryBytes &&
+         applied_index_ == log_.get_last_index() &&
+         parts_.replica.tasks.confirmation.awaited_index > auditor_.get_confirmed_index();
 }
 
 bool Sequencer::should_offload() const {

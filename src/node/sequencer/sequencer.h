@@ -91,6 +91,7 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
   std::size_t receive_fetched_entries();
   std::size_t advance_install();
   [[nodiscard]] bool must_await_snapshot() const;
+  [[nodiscard]] bool is_confirmation_beyond_ring() const;
   [[nodiscard]] bool should_offload() const;
   std::size_t advance_state(bool offloads);
   void start_offload();

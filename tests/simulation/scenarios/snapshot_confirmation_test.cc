@@ -214,37 +214,65 @@ TEST_P(SnapshotConfirmationScenario, OnlyVoterConfirmsItsOwnResults) {
 
 INSTANTIATE_TEST_SUITE_P(Sources, SnapshotConfirmationScenario, testing::Bool());
 
-using ObserverRingScenario = SnapshotConfirmationScenario;
-
-// See "Limits" in journal/snapshot-confirmation.md.
-TEST_F(ObserverRingScenario, KnownIssueObserverWithAFullLogNeedsTheRecordInItsRing) {
-  ClusterOptions options{.replica_count = 3, .observer_count = 1};
-  options.config.segment_size_bytes *= 8;
-  start_cluster(options);
-  crash_nodes({1, 2, 3});
-  for (const ReplicaId id : {1, 2, 3}) get_node(id).set_ring_size_factor(32);
-  start_nodes({1, 2, 3});
-  elect_leader(1);
-  converge_cluster();
-  const auto commit_next_command = [&] {
+// See journal/bugs/storage/small-ring-misses-the-confirmation.md.
+class SmallRingScenario : public SnapshotConfirmationScenario {
+ protected:
+  void commit_next_command() {
     commit_commands(1, kCommandBytes);
     advance_time(10 * kMillisecond);
-  };
-  get_node(4).pause_task("snapshotter", kForever);
-  while (get_status(4).log_free_bytes > 10 * kCommandBytes) commit_next_command();
-  drop_reports();
-  for (int count = 0; count < 100; ++count) commit_next_command();
-  heal_network();
-  advance_time(kSecond);
-  get_node(4).pause_task("snapshotter", 0);
-  const Index index = get_status(1).commit_index;
-  advance_time(10 * kSecond);
+  }
+
+  // Node `id` then has a full log and ring, and the record that confirms its snapshot is beyond both. Returns the
+  // commit index.
+  Index overfill_ring(ReplicaId id) {
+    ClusterOptions options{.replica_count = 3, .observer_count = 1};
+    options.config.segment_size_bytes *= 8;
+    start_cluster(options);
+    crash_nodes({1, 2, 3, 4});
+    for (const ReplicaId node_id : {1, 2, 3, 4}) get_node(node_id).set_ring_size_factor(32);
+    start_nodes({1, 2, 3, 4});
+    elect_leader(1);
+    converge_cluster();
+    get_node(id).pause_task("snapshotter", kForever);
+    while (get_status(id).log_free_bytes > 10 * kCommandBytes) commit_next_command();
+    crash_nodes({id});
+    drop_reports();
+    for (int count = 0; count < 100; ++count) commit_next_command();
+    heal_network();
+    get_node(id).set_ring_size_factor(1);
+    start_nodes({id});
+    wait_until("the node has recovered", [&] { return get_status(id).last_index != 0; });
+    get_node(id).pause_task("snapshotter", kForever);
+    advance_time(kSecond);
+    get_node(id).pause_task("snapshotter", 0);
+    const Index index = get_status(1).commit_index;
+    advance_time(10 * kSecond);
+    return index;
+  }
+};
+
+TEST_F(SmallRingScenario, ObserverWithAFullLogInstallsTheNextSnapshotOfAnotherNode) {
+  const Index index = overfill_ring(4);
+  ASSERT_TRUE(send_request(1, RequestType::kCheckpoint, view_bytes(CheckpointRequest{1})).is_ok());
+  converge_cluster();
+  EXPECT_GT(get_status(4).applied_index, index);
+}
+
+// It fetches only once it is 1/16 of the leader's ring behind.
+TEST_F(SmallRingScenario, VoterWithAFullLogInstallsALaterSnapshotOfAnotherNode) {
+  const Index index = overfill_ring(3);
+  for (int count = 0; count < 1000 && get_status(3).applied_index < index; ++count) commit_next_command();
+  converge_cluster();
+}
+
+TEST_F(SmallRingScenario, KnownIssueObserverWithAFullLogNeedsTheRecordInItsRing) {
+  const Index index = overfill_ring(4);
   const bool is_current = get_status(4).applied_index >= index;
   crash_nodes({4});
   get_node(4).set_ring_size_factor(32);
   start_nodes({4});
   converge_cluster();
-  check_known_issue(is_current, "the observer stalls until it has a larger ring");
+  check_known_issue(is_current, "the observer stalls until another node saves a snapshot");
 }
 
 }  // namespace
