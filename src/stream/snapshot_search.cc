@@ -148,6 +148,7 @@ std::optional<DownloadedSnapshot> SnapshotSearch::run_download_pass(const Snapsh
   SourcePass pass(sources);
   std::multimap<double, StreamSource, std::greater<>> slow_sources;  // By bytes per second.
   std::size_t abandoned_count = 0;
+  std::size_t observer_timeout_count = 0;
   std::optional<Index> current_commit_index;  // The highest of the current nodes.
   AvoidedSources avoided_sources(avoids_snapshot);
   while (!pass.is_finished() || !slow_sources.empty() || avoided_sources.try_restart_pass(pass)) {
@@ -188,6 +189,7 @@ std::optional<DownloadedSnapshot> SnapshotSearch::run_download_pass(const Snapsh
       }
       disconnects[source.id] = failure.get_disconnect();
       was_interrupted |= is_interrupted_transfer(download, failure.get_reason());
+      selector.count_observer_timeout(source.id, failure.get_reason(), observer_timeout_count, pass);
       if (failure.get_reason() == DisconnectReason::kNodeIsLeader) {
         pass.defer_leader(source);
       } else if (on_disconnect) {

@@ -250,17 +250,21 @@ bool SourceSelector::update_pass(const StreamFailure& failure, const StreamSourc
       if (replica.id != source.id) pass_.add_commit_index_source(replica);
     }
   }
-  // Each silent observer costs a timeout, and a lost site can have hundreds. The probes return to one that answers.
-  if (failure.get_reason() == DisconnectReason::kTimeout && states_[source.id].is_observer &&
-      ++outage_.observer_timeout_count == kMaxObserverTimeoutCount) {
-    for (const StreamSource& replica : sources_ | std::views::reverse) {
-      if (states_[replica.id].is_observer) continue;
-      pass_.remove_source(replica.id);
-      pass_.add_source(replica);
-    }
-  }
+  count_observer_timeout(source.id, failure.get_reason(), outage_.observer_timeout_count, pass_);
   if (!outage_.start_time_ns) outage_.start_time_ns = clock_.get_monotonic_ns();
   return !source.is_commit_index_source;
+}
+
+// Each silent observer costs a timeout, and a lost site can have hundreds. The probes return to one that answers.
+void SourceSelector::count_observer_timeout(ReplicaId id, DisconnectReason reason, std::size_t& observer_timeout_count,
+                                            SourcePass& pass) const {
+  if (reason != DisconnectReason::kTimeout || !is_observer(id)) return;
+  if (++observer_timeout_count != kMaxObserverTimeoutCount) return;
+  for (const StreamSource& replica : sources_ | std::views::reverse) {
+    if (is_observer(replica.id)) continue;
+    pass.remove_source(replica.id);
+    pass.add_source(replica);
+  }
 }
 
 void SourceSelector::record_answer(const StreamFailure& failure) {

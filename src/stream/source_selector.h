@@ -62,6 +62,9 @@ class SourceSelector {
   void forget_failures();
   // Closes the connections to the silent nodes.
   void close_connections();
+  // Ignores any other failure of node `id`. After a few timeouts, the replicas are the next sources of `pass`.
+  void count_observer_timeout(ReplicaId id, DisconnectReason reason, std::size_t& observer_timeout_count,
+                              SourcePass& pass) const;
 
   [[nodiscard]] const SourceList& get_sources() const { return sources_; }
   // It has one source, which may be the leader.
@@ -70,6 +73,7 @@ class SourceSelector {
   [[nodiscard]] bool is_unresponsive(ReplicaId id) const {
     return states_.contains(id) && states_.at(id).unresponsive_node;
   }
+  [[nodiscard]] bool is_observer(ReplicaId id) const { return states_.contains(id) && states_.at(id).is_observer; }
   [[nodiscard]] bool lacks_next_entry(ReplicaId id) const {
     return states_.contains(id) && states_.at(id).lacks_next_entry();
   }

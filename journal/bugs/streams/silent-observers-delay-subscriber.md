@@ -9,6 +9,8 @@
 **Fix.** After three observers have timed out, the replicas come next. The first command then arrived after 1 s. The periodic probes
 return the stream to an observer that answers.
 
-**What remains.** The report of a gap or of an unavailable cluster, and a snapshot download, still try each silent node in turn.
+A snapshot download has its own pass, which at first lacked the rule. With 12 silent observers, it now waits for 3 timeouts instead of 12.
 
-**Test.** `test_replica_serves_before_all_silent_observers_have_timed_out`.
+**What remains.** The report of a gap, of an unavailable cluster or of a missing snapshot still tries each silent node in turn: 3.6 s for a gap with 12 of them.
+
+**Tests.** `test_replica_serves_before_all_silent_observers_have_timed_out` and `SilentObserverTest.SnapshotDownloadTriesTheReplicasAfterThreeTimeouts`. `KnownIssueReportOfAGapWaitsForEachObserverInTurn` is the expected failure.

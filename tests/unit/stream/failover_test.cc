@@ -289,6 +289,45 @@ TEST_F(FailoverTest, FullNodeDoesNotDelayACallerThatCanUseASnapshot) {
   EXPECT_THROW(stream.read_entries(kSecond), IndexNotRetained);
 }
 
+// See journal/bugs/streams/silent-observers-delay-subscriber.md.
+class SilentObserverTest : public FailoverTest {
+ protected:
+  static constexpr ReplicaId kObserverCount = 12;
+
+  // Returns the observers, none of which answers, and then the followers. Those retain only a snapshot.
+  std::vector<ReplicaId> start_silent_observers() {
+    add_observers(std::vector<std::vector<ReplicaId>>(kObserverCount));
+    commit_entries(10);
+    network.get_conditions().handshake_timeout_ns = 5 * kSecond;
+    std::vector<ReplicaId> node_ids;
+    for (ReplicaId id = kReplicaCount + 1; id <= kReplicaCount + kObserverCount; ++id) {
+      network.block_link(id, kClientHostId);
+      node_ids.push_back(id);
+    }
+    for (const ReplicaId id : {2, 3}) {
+      nodes[id]->storage.compact_log(ids.back(), ByteVector(kKibibyte));
+      node_ids.push_back(id);
+    }
+    return node_ids;
+  }
+};
+
+TEST_F(SilentObserverTest, SnapshotDownloadTriesTheReplicasAfterThreeTimeouts) {
+  EntryStream stream = open_stream(start_silent_observers());
+  EXPECT_TRUE(download_snapshot(stream));
+  EXPECT_EQ(std::ranges::count(reasons, DisconnectReason::kTimeout), 3);
+}
+
+TEST_F(SilentObserverTest, KnownIssueReportOfAGapWaitsForEachObserverInTurn) {
+  EntryStream stream = open_stream(start_silent_observers(), {.retention_timeout_ns = 0});
+  commit_entries(1000);
+  for (const ReplicaId id : {2, 3}) recycle_entries(id, 500);
+  const Nanoseconds start_time_ns = clock.get_monotonic_ns();
+  EXPECT_THROW(stream.read_entries(60 * kSecond), IndexNotRetained);
+  const Nanoseconds duration_ns = clock.get_monotonic_ns() - start_time_ns;
+  check_known_issue(duration_ns < 2 * kSecond, fmt::format("the report takes {} ms", duration_ns / kMillisecond));
+}
+
 TEST_F(FailoverTest, SnapshotDownloadWaitsForAFullNode) {
   commit_entries(10);
   nodes[3]->storage.compact_log(ids.back(), ByteVector(100));
