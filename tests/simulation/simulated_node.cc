@@ -416,6 +416,7 @@ void SimulatedNode::record_status() {
 }
 
 void SimulatedNode::save_state_records() {
+  if (is_state_directory_read_only_) return;
   process_->tasks.seal.saved_generation = seal_generation_ = process_->tasks.seal.generation;
   if (!environment_.options.keeps_membership_records) return;
   const MembershipRecord founding_record{.rank = environment_.config.get_founding_membership().get_rank()};

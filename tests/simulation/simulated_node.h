@@ -89,6 +89,8 @@ class SimulatedNode {
   SimulatedDisk& get_disk() { return disk_; }
   MarkerPage& get_marker() { return marker_; }
   void stall_disk(Nanoseconds duration_ns);
+  // From now on, the saves of the seal and of the membership record fail.
+  void make_state_directory_read_only() { is_state_directory_read_only_ = true; }
   // The next write fails, and all writes until the process exits.
   void fail_disk_writes();
   // Crashes the process, and does what `format` or `restore` does for a founding member.
@@ -159,6 +161,7 @@ class SimulatedNode {
   std::uint64_t incarnation_id_ = 0;  // The last one in its marker.
   std::uint64_t move_count_ = 0;
   std::size_t ring_size_factor_ = 1;
+  bool is_state_directory_read_only_ = false;
   std::vector<ReplicaId> omitted_ids_;
   std::uint64_t executable_id_ = 0;
   MembershipRecord membership_record_;  // In the state directory of the current host.

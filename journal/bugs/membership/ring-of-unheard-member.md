@@ -20,6 +20,15 @@ a leader assumes that the members it has not heard have no smaller ring than the
 **What no leader can know.** An operator shrinks the ring of a stopped member. The leader admits the same entries as if it had
 not, so that member may need its previous ring before it can complete a majority.
 
+**Two failed attempts** at the shrunk ring, both implemented and run:
+
+| Attempt | Result |
+|---|---|
+| A voter refuses to start with less than a quarter of its last run's smallest ring | The outage remains, since that voter still completes no majority. The start cannot tell whether a burst is pending, so it also refused six `RingSizeScenario` tests in which the smaller ring works. |
+| A leader commits an entry of the directly preceding term once a majority has acknowledged it, since no term lies between the two | The scenario then commits, and the random runs found no violation. But it helps only after exactly one election, and it changes the commit rule: four `CommitTest` tests failed, among them `EntryOfAnEarlierTermIsNotCommittedByCounting`. Not kept, because nobody has checked the argument against recovery from old disks. |
+
+A complete fix lets a follower release stored, uncommitted entries from its ring and read them back. That was not attempted.
+
 **Tests.** `RingSizeScenario.LeaderRespectsTheRingOfAMemberThatItNeverHeard`, `SmallRingIsRespectedAfterARestartOfAllOtherMembers`,
 `SmallRingIsRespectedAfterRepeatedRestarts`, `FollowerLearnsOfASmallRingFromItsLeader`,
 `EqualRingsKeepTheirLimitAfterARestartOfAllOtherMembers` and `DirectoryWithoutRingRecordsAssumesEqualRings`.

@@ -15,3 +15,10 @@ overloaded host, had none. The two earlier sightings remain untraced.
 
 **The fifth replaying subscriber rereads a batch for each frame.** `LogReaderTest.ContinuesInsideAndAfterABatchWhenItsCacheWasReleased` shows the repeated reads. They are the documented price of a bounded cache.
 By the defaults, a batch of 16 MiB, which only a stall or a bulk load writes, would be read 128 times. That was not measured.
+
+**Restarts with `max_sessions = 200000` once stopped commits for 12 s.** Not reproduced, and the report has no script or log. Three compact replicas on a loaded host were stopped and killed in turn, and then killed together, while one
+client sent a command every 5 ms. The longest gap was 0.06 s, and 0.45 s for the restart of all. The runs had 190,000 open sessions that then expired together, on tmpfs and on a disk, also with 0.4.0; one raised the capacity from 4,096 instead.
+With five dedicated replicas at 100,000 commands/s, two restarts and a kill left a gap of at most 10 ms. A start took up to 1.9 s, so restarts that do not wait for each other stop a majority for that long.
+
+**`FetchReceiver` retries without end.** From reading, again: a source whose copy is corrupt fails the download's checksum, and the pass continues at the next source. A local copy that cannot be read back has a
+[backoff](download-retry-without-backoff.md). An intact snapshot that the state machine cannot load ends the process. So only a local disk fault repeats, once a second.

@@ -99,6 +99,18 @@ TEST_F(DeletedFileScenario, NewLeaderServesIfNoCommandIsPending) {
   wait_for_leader(1);
 }
 
+// See journal/bugs/consensus/pending-command-blocks-rejoin.md.
+TEST_F(DeletedFileScenario, KnownIssueNewLeaderServesNoReadsWhileACommandIsPending) {
+  expect_no_acknowledgement(submit_after_deletion({1, 2, 3}));
+  force_election();
+  advance_time(5 * kSecond);
+  ASSERT_TRUE(get_node(2).is_leader() || get_node(3).is_leader());
+  const bool is_serving = get_cluster().find_leader() != 0;
+  for (const ReplicaId id : {2, 3}) rebuild_node(id);
+  wait_for_leader();
+  check_known_issue(is_serving, "no replica serves until a majority is rebuilt");
+}
+
 TEST_F(DeletedFileScenario, PendingCommandIsAcknowledgedOnlyOnceAMajorityIsRebuilt) {
   const CommandId id = submit_after_deletion({1, 2, 3});
   for (const ReplicaId rebuilt_id : {3, 2}) {

@@ -7,6 +7,7 @@
 #include "operations/stopped_cluster.h"
 #include "os/scoped_directory.h"
 #include "simulation/scenarios/scenario.h"
+#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -89,6 +90,17 @@ class DisasterScenario : public Scenario {
           << "missing command at index=" << command.index;
     }
     fs::remove_all(get_backup_directory());
+  }
+
+  // Returns whether replica 3 suffices for a recovery. Expects that an error contains `error_text`.
+  bool try_recover_from_replica_3(const char* error_text) {
+    try {
+      recover_log({3}, {1, 2});
+      return true;
+    } catch (const Error& error) {
+      EXPECT_THAT(error.what(), HasSubstr(error_text));
+      return false;
+    }
   }
 
   std::size_t count_applied_commands() { return get_history().get_applied_commands().size(); }
@@ -260,6 +272,23 @@ TEST_F(DisasterScenario, SourceAndRingReplaceADiskThatBlocksReads) {
   const std::size_t command_count = count_applied_commands();
   EXPECT_THAT([&] { recover_log({3}, {1, 2}); }, ThrowsMessage<Error>(HasSubstr("Keep the nodes running")));
   expect_commands_in_backup(recover_log({3}, {1, 2}, {.source_directories = {source}}).backup, command_count);
+}
+
+// See journal/bugs/recover/blocked-reads-fail-recover.md.
+TEST_F(DisasterScenario, KnownIssueDiskThatBlocksReadsNeedsASource) {
+  start_cluster({.replica_count = 3});
+  commit_commands(150, 1000);
+  stall_disks({3}, 1000 * kSecond);
+  power_off_nodes({1, 2});
+  check_known_issue(try_recover_from_replica_3("Keep the nodes running"), "the survivor's memory is not recovered");
+}
+
+// See journal/sealing-survivors.md.
+TEST_F(DisasterScenario, KnownIssueSurvivorNeedsAWritableStateDirectory) {
+  start_cluster({.replica_count = 3});
+  get_node(3).make_state_directory_read_only();
+  power_off_nodes({1, 2});
+  check_known_issue(try_recover_from_replica_3("state directory is"), "the seal is not saved, so recover refuses");
 }
 
 }  // namespace

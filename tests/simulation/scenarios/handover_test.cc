@@ -1,5 +1,6 @@
 // The fast handover, with five voters.
 #include "simulation/scenarios/scenario.h"
+#include "support/known_issue.h"
 
 namespace flatlog {
 namespace {
@@ -105,6 +106,23 @@ TEST_F(HandoverScenario, LeaderThatResumesAtAnyMomentOfTheHandoverCostsNoMore) {
       EXPECT_LE(measure_command_latency_ns(), kMaxDelayNs) << "pause_ns=" << pause_ns;
     EXPECT_LE(get_status(get_leader_id()).term, term + 1) << "pause_ns=" << pause_ns;
   }
+}
+
+// See journal/fast-handover.md.
+TEST_F(HandoverScenario, KnownIssueNeedlessHandoverCostsMoreThanAShortStall) {
+  const auto measure_stall_ns = [&](Nanoseconds timeout_ns) {
+    ClusterOptions options;
+    options.config.handover_timeout_ns = timeout_ns;
+    start_cluster(options);
+    advance_time(kSecond);
+    for (ReplicaId id = 1; id <= 5; ++id) get_node(id).get_disk().set_extra_latency(kTimeoutNs);
+    pause_leader(3 * kTimeoutNs / 2);
+    return measure_command_latency_ns();
+  };
+  const Nanoseconds stall_ns = measure_stall_ns(0);
+  const Nanoseconds handover_ns = measure_stall_ns(kTimeoutNs);
+  check_known_issue(handover_ns <= stall_ns + (kTimeoutNs / 2),
+                    fmt::format("a command takes {} ns instead of {}", handover_ns, stall_ns));
 }
 
 TEST_F(HandoverScenario, LeaderThatAMajorityHearsIsNotReplaced) {

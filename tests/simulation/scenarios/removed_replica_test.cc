@@ -122,6 +122,18 @@ TEST_F(RemovedReplicaScenario, KnownIssueOldDisksWithOldStateDirectoriesCommitCo
   check_known_issue(is_correct, "removed replicas elect a second leader");
 }
 
+// See journal/membership-records.md.
+TEST_F(RemovedReplicaScenario, KnownIssueReadOnlyStateDirectoriesBlockTheSecondChange) {
+  start_cluster({.replica_count = 5, .node = {.keeps_membership_records = true}});
+  get_history().set_min_quorum_size(2);
+  for (const ReplicaId id : {1, 2, 3}) get_node(id).make_state_directory_read_only();
+  ASSERT_TRUE(remove_member(5).is_ok());
+  advance_time(10 * kSecond);
+  const NodeReply reply = send_member_request(1, RequestType::kRemoveMember, 4);
+  ASSERT_TRUE(reply.is_ok() || reply.header.reason == Reason::kChangeInProgress);
+  check_known_issue(reply.is_ok(), "the first change is never recorded");
+}
+
 TEST_F(RemovedReplicaScenario, MemberWithADiskFromBeforeAChangeHelpsToRecover) {
   start_cluster({.replica_count = 4, .node = {.keeps_membership_records = true}});
   get_history().set_min_quorum_size(2);

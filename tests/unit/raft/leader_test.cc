@@ -455,6 +455,17 @@ TEST_F(ApplyBacklogTest, SlowLeaderRepliesIfTheThirdVoterIsStopped) {
   EXPECT_FALSE(has_sent(3, PeerMessageType::kTimeoutNow));
 }
 
+// See journal/bugs/overload/transfer-blocks-replies.md.
+TEST_F(ApplyBacklogTest, KnownIssueSlowLeaderThatTheMajorityNeedsRefusesCommands) {
+  follower_ids_ = {3};
+  delays_ms_[1] = 5000;
+  get_raft().report_awaiting_results(true);
+  run_load(2 * kSecond);
+  ASSERT_TRUE(get_raft().is_leader());
+  check_known_issue(get_raft().can_serve() || has_sent(3, PeerMessageType::kTimeoutNow),
+                    "the leader neither admits commands nor hands over");
+}
+
 TEST_F(ApplyBacklogTest, SlowLeaderRepliesIfTheThirdVoterIsHalfATimeoutBehind) {
   delays_ms_[2] = 300;
   run_slow_leader_transfer(470 * kMillisecond, 200 * kMillisecond);
