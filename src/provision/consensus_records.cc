@@ -1,5 +1,6 @@
 #include "provision/consensus_records.h"
 
+#include <algorithm>
 #include <memory>
 #include <system_error>
 #include <thread>
@@ -27,6 +28,16 @@ struct StoredSeal {
   SealGeneration generation = 0;
 };
 
+// Follows a StoredSeal, where version 0.4 ignores it.
+struct StoredSealSequence {
+  static constexpr std::uint32_t kMagic = 0x51534c46;  // "FLSQ"
+
+  RecordPrefix prefix;
+  std::uint64_t sequence = 0;
+};
+
+using SealFileBytes = std::array<std::byte, sizeof(StoredSeal) + sizeof(StoredSealSequence)>;
+
 template <FixedLayout Record>
 using RecordBytes = std::array<std::byte, sizeof(Record)>;
 
@@ -45,6 +56,33 @@ Record load_file(const std::filesystem::path& path, const Record& initial_record
   const std::optional<Record> record = decode_record<Record>(bytes, 0);
   if (!record) throw_error("{} is corrupt{}", path.native(), remedy);
   return *record;
+}
+
+SealFileBytes encode_seal_file(const SealRecord& record) {
+  SealFileBytes bytes{};
+  StoredSeal seal{.generation = record.generation};
+  StoredSealSequence sequence{.sequence = record.sequence};
+  encode_record(seal, 0, bytes);
+  encode_record(sequence, 0, MutableBytes(bytes).subspan(sizeof(StoredSeal)));
+  return bytes;
+}
+
+SealRecord load_seal_file(const std::filesystem::path& path, std::string_view remedy) {
+  SealFileBytes bytes{};
+  if (!read_file_prefix(path, bytes)) return {};
+  const auto sequence = decode_record<StoredSealSequence>(Bytes(bytes).subspan(sizeof(StoredSeal)), 0);
+  return {load_file(path, StoredSeal(), remedy).generation, sequence ? sequence->sequence : 0};
+}
+
+// A file that was not writable may have missed several generations. The sequences alone prove no order, because the
+// files may be from different hosts of the replica, and nor do the generations, because a peer's seal may be lower.
+SealGeneration select_seal_generation(const SealRecord& original, const SealRecord& copy) {
+  const auto is_outdated = [](const SealRecord& record, const SealRecord& other) {
+    return record.sequence != 0 && record.sequence < other.sequence && record.generation < other.generation;
+  };
+  if (is_outdated(copy, original)) return original.generation;
+  const bool uses_copy = is_outdated(original, copy) || supersedes_generation(copy.generation, original.generation);
+  return uses_copy ? copy.generation : original.generation;
 }
 
 // The founders need no record, since no membership precedes theirs. But cluster.toml may have been edited, so they are
@@ -77,15 +115,18 @@ ConsensusRecords::ConsensusRecords(const ExternalFiles& files, const Config& con
       ", so it is unknown whether replica {} is sealed. If no cluster was recovered from this one, delete the file; "
       "otherwise keep the replica stopped",
       id);
-  const SealGeneration generation = load_file(files.seal_record, StoredSeal(), seal_remedy).generation;
+  const SealRecord original = load_seal_file(files.seal_record, seal_remedy);
+  std::optional<SealRecord> loaded_copy;
   try {
-    copied_generation_ = load_file(seal_copy_file_.path, StoredSeal(), seal_remedy).generation;
+    loaded_copy = load_seal_file(seal_copy_file_.path, seal_remedy);
+    copied_generation_ = loaded_copy->generation;
   } catch (const Error&) {
-    if (generation == 0) throw;
+    if (original.generation == 0) throw;
   }
-  tasks.seal.saved_generation = generation;
-  const bool uses_copy = copied_generation_ && supersedes_generation(*copied_generation_, generation);
-  tasks.seal.generation = uses_copy ? *copied_generation_ : generation;
+  const SealRecord copy = loaded_copy.value_or(SealRecord());
+  seal_ = {select_seal_generation(original, copy), std::max(original.sequence, copy.sequence)};
+  tasks.seal.saved_generation = original.generation;
+  tasks.seal.generation = seal_.generation;
 }
 
 void ConsensusRecords::check_last_index(Index last_index) const {
@@ -103,14 +144,13 @@ void ConsensusRecords::copy_seal(Nanoseconds now_ns) {
     seal_copy_file_ = seal_copy_write_.get();
     if (seal_copy_file_.retry_time_ns != 0) copied_generation_.reset();
   }
-  const SealGeneration generation = tasks_.seal.generation;
-  if (generation == copied_generation_ || now_ns < seal_copy_file_.retry_time_ns) return;
-  copied_generation_ = generation;
+  if (seal_.generation == copied_generation_ || now_ns < seal_copy_file_.retry_time_ns) return;
+  copied_generation_ = seal_.generation;
   const auto write =
-      std::make_shared<std::packaged_task<RecordFile()>>([file = seal_copy_file_, generation, now_ns]() mutable {
+      std::make_shared<std::packaged_task<RecordFile()>>([file = seal_copy_file_, seal = seal_, now_ns]() mutable {
         // A directory without metadata may be the mount point of a missing volume.
         if (std::error_code error; std::filesystem::exists(file.path.parent_path() / kMetadataFileName, error)) {
-          std::ignore = file.try_save_content(encode_file(StoredSeal{.generation = generation}), now_ns);
+          std::ignore = file.try_save_content(encode_seal_file(seal), now_ns);
         } else {
           file.retry_time_ns = now_ns + kSecond;
         }
@@ -125,10 +165,10 @@ void ConsensusRecords::copy_seal(Nanoseconds now_ns) {
 }
 
 void ConsensusRecords::save_changes(const MembershipRecord& membership, Nanoseconds now_ns) {
-  copy_seal(now_ns);
   const SealGeneration generation = tasks_.seal.generation;
-  if (generation != tasks_.seal.saved_generation &&
-      seal_file_.try_save_content(encode_file(StoredSeal{.generation = generation}), now_ns)) {
+  if (generation != seal_.generation) seal_ = {generation, seal_.sequence + 1};
+  copy_seal(now_ns);
+  if (generation != tasks_.seal.saved_generation && seal_file_.try_save_content(encode_seal_file(seal_), now_ns)) {
     tasks_.seal.saved_generation = generation;
   }
   if (tasks_.latches.is_removed && !is_removal_saved_) is_removal_saved_ = removal_file_.try_save_content({}, now_ns);

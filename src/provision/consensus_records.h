@@ -10,6 +10,12 @@
 
 namespace flatlog {
 
+// The content of a replica's seal file, or of its copy.
+struct SealRecord {
+  SealGeneration generation = 0;
+  std::uint64_t sequence = 0;  // Counts this replica's changes of the generation. 0 in a file of version 0.4.
+};
+
 // For the thread that owns the Replica. All methods block.
 class ConsensusRecords {
  public:
@@ -39,6 +45,7 @@ class ConsensusRecords {
   RecordFile membership_file_;
   RecordFile seal_file_;
   bool is_removal_saved_;
+  SealRecord seal_;  // The latest one, which either file may lack.
   RecordFile seal_copy_file_;
   std::optional<SealGeneration> copied_generation_;  // Of seal_copy_file_ after seal_copy_write_. Unset if unknown.
   std::future<RecordFile> seal_copy_write_;
