@@ -326,7 +326,8 @@ ClearingFile read_clearing_file(const std::filesystem::path& path, const Clearin
     std::optional<RowParser> parser;
     const auto read_header = [&](const CsvRow& row) { parser.emplace(row, options); };
     const auto create_block_reader = [&] { return std::make_unique<ClearingBlockReader>(parser.value(), builder); };
-    if (!read_csv_file(path, count_required_columns, read_header, create_block_reader)) {
+    if (!read_csv_file(path, {.checks_joined_rows = options.checks_joined_rows}, count_required_columns, read_header,
+                       create_block_reader)) {
       throw_error("it has no header row with the columns {}; if it has one, save it as CSV in UTF-8",
                   fmt::join(std::span(kColumnNames).first(kRequiredColumnCount), ", "));
     }

@@ -40,6 +40,7 @@ struct ClearingFileOptions {
   std::vector<std::string> ignored_columns;
   std::string batch_name;
   bool checks_rounding = true;
+  bool checks_joined_rows = true;
 };
 
 // Throws Error, with the row and the cause, unless every row is valid.

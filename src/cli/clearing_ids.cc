@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <array>
 #include <bit>
 #include <utility>
@@ -28,6 +27,13 @@ bool starts_with_combining_mark(std::string_view text) {
   return bytes >= "\xCC\x80" && bytes <= "\xCD\xAF" && bytes.size() == 2 && (bytes[1] & 0xC0) == 0x80;
 }
 
+// Also the voicing marks of kana, U+3099 and U+309A, and the conjoining jamo of Hangul, U+1100 to U+11FF.
+bool starts_with_decomposed_character(std::string_view text) {
+  const std::string_view bytes = text.substr(0, 3);
+  return starts_with_combining_mark(text) || bytes == "\xE3\x82\x99" || bytes == "\xE3\x82\x9A" ||
+         (bytes >= "\xE1\x84\x80" && bytes <= "\xE1\x87\xBF");
+}
+
 bool starts_with_unaccented_ascii(std::string_view text) {
   return is_visible_ascii(text.front()) && !starts_with_combining_mark(text.substr(1));
 }
@@ -46,7 +52,7 @@ std::uint8_t get_encoding_flags(std::string_view text) {
       --continuation_count;
     } else if (leading_one_count > 1) {
       continuation_count = leading_one_count - 1;
-      flags |= starts_with_combining_mark(rest) ? kDecomposed : kNonAscii;
+      flags |= starts_with_decomposed_character(rest) ? kDecomposed : kNonAscii;
     }
   }
   return continuation_count == 0 ? flags : kNotUtf8;
@@ -54,21 +60,6 @@ std::uint8_t get_encoding_flags(std::string_view text) {
 
 std::uint64_t hash_string(std::string_view text) {
   return text.empty() ? 0 : compute_checksum(std::as_bytes(std::span(text)), 0);
-}
-
-// Omits each whole word that has a `?` or a non-ASCII byte, because a character's second byte in Shift_JIS, GBK and
-// Big5 can be any from `@` on.
-std::uint64_t hash_portable_text(std::string_view text, std::string& buffer) {
-  const auto is_word_byte = [](char byte) { return static_cast<std::uint8_t>(byte) >= '?'; };
-  const auto is_portable = [](char byte) { return byte != '?' && is_visible_ascii(byte); };
-  buffer.clear();
-  for (std::string_view rest = text; !rest.empty();) {
-    const std::string_view word(rest.begin(), std::ranges::find_if_not(rest, is_word_byte));
-    if (word.empty() && starts_with_unaccented_ascii(rest)) buffer += rest.front();
-    if (std::ranges::all_of(word, is_portable)) buffer += word;
-    rest.remove_prefix(std::max<std::size_t>(word.size(), 1));
-  }
-  return hash_string(buffer);
 }
 
 void append_bytes(std::vector<std::byte>& output, Bytes bytes) {
@@ -83,16 +74,16 @@ TextChecksums hash_text(std::string_view text, std::string& buffer) {
     if (starts_with_unaccented_ascii(rest)) buffer += rest.front();
   }
   const std::uint64_t ascii_checksum = hash_string(buffer);
-  if (buffer.size() == text.size() && buffer.find('?') == std::string::npos) {
-    return {ascii_checksum, ascii_checksum, ascii_checksum};
-  }
-  const std::uint8_t encoding_flags = get_encoding_flags(text);
-  const std::uint64_t portable_checksum = encoding_flags == 0 ? ascii_checksum : hash_portable_text(text, buffer);
+  const bool is_plain_ascii = buffer.size() == text.size() && buffer.find('?') == std::string::npos;
+  // A character's second byte in Shift_JIS, GBK and Big5 can be any from `@` on.
+  const bool has_erased_bytes = std::erase_if(buffer, [](char byte) { return byte >= '?'; }) != 0;
+  const std::uint64_t portable_checksum = has_erased_bytes ? hash_string(buffer) : ascii_checksum;
+  if (is_plain_ascii) return {ascii_checksum, ascii_checksum, portable_checksum};
   buffer.clear();
   for (std::string_view rest = text; !rest.empty(); rest.remove_prefix(1)) {
     if (!rest.starts_with("\r\n")) buffer += rest.front() == '\r' ? '\n' : rest.front();
   }
-  return {hash_string(buffer), ascii_checksum, portable_checksum, encoding_flags};
+  return {hash_string(buffer), ascii_checksum, portable_checksum, get_encoding_flags(text)};
 }
 
 ClearingHasher::ClearingHasher(std::string batch_name) : batch_name_(std::move(batch_name)) {

@@ -32,7 +32,7 @@ struct ClearingIds {
 struct TextChecksums {
   std::uint64_t exact = 0;
   std::uint64_t ascii = 0;     // Of the unaccented, visible ASCII characters.
-  std::uint64_t portable = 0;  // The same without the words that have other characters, or `?`, which replaces them.
+  std::uint64_t portable = 0;  // The same with only the digits and signs below `?`, which no conversion adds.
   // 0 for ASCII without `?`. Otherwise it differs between composed UTF-8, decomposed UTF-8 and legacy encodings.
   std::uint8_t encoding_flags = 0;
 };

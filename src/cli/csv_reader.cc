@@ -282,28 +282,32 @@ void check_joined_rows(const CsvRow& row, char delimiter) {
   for (const CsvCell& cell : row.cells) {
     if (std::ranges::count(cell.text, delimiter) + 1 < std::ssize(row.cells)) continue;
     if (get_line_size(cell.text) == cell.text.size()) continue;
+    // The last of the joined rows has as many cells before this one as the first.
+    const std::ptrdiff_t cell_index = &cell - row.cells.data();
+    if (std::ranges::count(cell.text.substr(cell.text.find_last_of("\r\n")), delimiter) < cell_index) continue;
     std::size_t integer_count = 0;
     for (std::string_view rest = cell.text; !rest.empty(); rest.remove_prefix(get_line_size(rest)))
       integer_count += count_integers(rest.substr(0, get_line_size(rest)), delimiter);
     if (integer_count >= kMinDataIntegerCount) {
       throw_error(
-          "row {} has other rows inside its cell {}; write a quote in a text as two, and put that text in quotes",
-          row.number, &cell - row.cells.data() + 1);
+          "row {} has other rows inside its cell {}; write a quote in a text as two, and put that text in quotes. "
+          "If that cell is one text, pass --skip-check joined-rows",
+          row.number, cell_index + 1);
     }
   }
 }
 
 // Each block is split into cells at once. It learns its row numbers from the block before it.
-void read_blocks(TextFile& file, char delimiter, std::uint64_t header_number,
+void read_blocks(TextFile& file, char delimiter, std::uint64_t header_number, const CsvOptions& options,
                  const std::function<std::unique_ptr<CsvBlockReader>()>& create_block_reader) {
   const auto read_block = [=](const std::string& block_text, std::unique_ptr<CsvBlockReader> reader,
                               std::future<std::uint64_t> earlier_rows, std::promise<std::uint64_t> rows_until_end) {
     const RowBlock block = CsvParser(delimiter).parse_block(block_text);
     const std::uint64_t earlier_count = earlier_rows.valid() ? earlier_rows.get() : header_number;
     rows_until_end.set_value(earlier_count + block.row_count);
-    const bool has_quotes = block_text.find('"') != std::string::npos;
+    const bool checks_rows = options.checks_joined_rows && block_text.find('"') != std::string::npos;
     block.visit_rows(earlier_count, [&](const CsvRow& row) {
-      if (has_quotes) check_joined_rows(row, delimiter);
+      if (checks_rows) check_joined_rows(row, delimiter);
       reader->add_row(row);
     });
     if (!block.is_valid) throw_error("row {} has a misplaced or unclosed quote", earlier_count + block.row_count + 1);
@@ -335,8 +339,8 @@ std::string_view trim_blanks(std::string_view text) {
   return text;
 }
 
-bool read_csv_file(const std::filesystem::path& path, const std::function<std::size_t(const CsvRow&)>& score_header,
-                   const CsvRowVisitor& read_header,
+bool read_csv_file(const std::filesystem::path& path, const CsvOptions& options,
+                   const std::function<std::size_t(const CsvRow&)>& score_header, const CsvRowVisitor& read_header,
                    const std::function<std::unique_ptr<CsvBlockReader>()>& create_block_reader) {
   TextFile file(path);
   const std::string_view text = file.get_first_chunk();
@@ -347,7 +351,7 @@ bool read_csv_file(const std::filesystem::path& path, const std::function<std::s
       .visit_rows(header.row_number - 1, read_header);
   check_title(text.substr(0, header.offset), header.row_number);
   file.skip_text(header.offset + header.size_bytes);
-  read_blocks(file, header.delimiter, header.row_number, create_block_reader);
+  read_blocks(file, header.delimiter, header.row_number, options, create_block_reader);
   return true;
 }
 

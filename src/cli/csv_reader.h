@@ -23,6 +23,10 @@ struct CsvRow {
 // Removes the surrounding spaces and tabs.
 std::string_view trim_blanks(std::string_view text);
 
+struct CsvOptions {
+  bool checks_joined_rows = true;  // Refuses a quoted cell whose lines look like rows of numbers.
+};
+
 using CsvRowVisitor = std::function<void(const CsvRow&)>;
 
 // Takes the consecutive rows of one block of a file.
@@ -40,8 +44,8 @@ class CsvBlockReader {
 // `create_block_reader`. UTF-16 needs a byte order mark, and any other encoding is passed on as bytes. Returns false if
 // all scores are 0. Throws Error if the file cannot be read, has a row of numbers above the header or a misplaced quote
 // below it, and rethrows the exception of the earliest block.
-bool read_csv_file(const std::filesystem::path& path, const std::function<std::size_t(const CsvRow&)>& score_header,
-                   const CsvRowVisitor& read_header,
+bool read_csv_file(const std::filesystem::path& path, const CsvOptions& options,
+                   const std::function<std::size_t(const CsvRow&)>& score_header, const CsvRowVisitor& read_header,
                    const std::function<std::unique_ptr<CsvBlockReader>()>& create_block_reader);
 
 }  // namespace flatlog

@@ -15,6 +15,7 @@ namespace {
 constexpr std::size_t kWindowSlotDivisor = 16;
 constexpr const char* kEarlierLoadCheck = "earlier-load";
 constexpr const char* kRoundingCheck = "rounding";
+constexpr const char* kJoinedRowsCheck = "joined-rows";
 
 struct LoadArguments {
   RequestArguments request{.timeout_ms = 30'000};
@@ -87,7 +88,8 @@ void run_load(const LoadArguments& arguments) {
   const ClearingFile file =
       read_clearing_file(arguments.path, {.ignored_columns = arguments.ignored_columns,
                                           .batch_name = arguments.batch_name,
-                                          .checks_rounding = !arguments.skips_check(kRoundingCheck)});
+                                          .checks_rounding = !arguments.skips_check(kRoundingCheck),
+                                          .checks_joined_rows = !arguments.skips_check(kJoinedRowsCheck)});
   Json report = describe_file(file);
   if (arguments.only_checks) return print_report(arguments, report);
   Json declines = Json::array();
@@ -133,8 +135,9 @@ void add_load_command(CLI::App& ledger_command) {
       ->check([](const std::string& name) { return trim_blanks(name).empty() ? "the name is empty" : ""; });
   command
       ->add_option("--skip-check", arguments->skipped_checks,
-                   "Book rows that were loaded under another name, or long numbers that end in zeros; repeatable")
-      ->check(CLI::IsMember({kEarlierLoadCheck, kRoundingCheck}))
+                   "Book rows that were loaded under another name, long numbers that end in zeros, or a text that "
+                   "looks like rows; repeatable")
+      ->check(CLI::IsMember({kEarlierLoadCheck, kRoundingCheck, kJoinedRowsCheck}))
       ->allow_extra_args(false);
   add_decimal_option(*command, "--shared-rate", arguments->shared_rows_per_s,
                      "Rows per second while other clients are active", 1)

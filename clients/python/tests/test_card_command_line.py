@@ -155,6 +155,17 @@ def test_double_byte_copy_is_refused_under_another_name(open_ledger, encoding, r
     assert get_posted(ledger) == [-10, 10, 0]
 
 
+@pytest.mark.parametrize(("reference", "copied_reference"), [
+    ("Łask Kraków", "ask Kraków".encode("cp1252")),
+    *[(text, unicodedata.normalize("NFD", text).encode()) for text in ("セブン", "パン", "서울점")]])
+def test_copy_with_omitted_or_decomposed_characters_is_refused(open_ledger, reference, copied_reference):
+    cluster, ledger = open_ledger()
+    prefix = (HEADER.strip() + ",reference\n1,2,5,840,").encode()
+    assert load_bytes(cluster.config_path, prefix + reference.encode()).returncode == 0
+    assert "in another encoding" in load_bytes(cluster.config_path, prefix + copied_reference, name="tuesday").stderr
+    assert get_posted(ledger) == [-5, 5, 0]
+
+
 def test_file_without_rows_binds_no_name(open_ledger):
     cluster, ledger = open_ledger()
     for text in (HEADER, HEADER + "1,2,5,840\n"):
@@ -280,6 +291,18 @@ def test_reference_may_have_line_breaks_or_many_numbers(tmp_path):
     references = ["12, Main Street, Floor 3\nSpringfield, IL, 62701", "1,2,3,4,5,6", "1\n2\n3\n4"]
     text = HEADER.strip() + ",reference\n" + "".join(f'1,2,5,840,"{reference}"\n' for reference in references)
     assert json.loads(load_bytes(tmp_path / "cluster.toml", text.encode(), "--check").stdout)["row_count"] == 3
+
+
+@pytest.mark.parametrize(("reference", "is_ambiguous"), [("1001, 1002, 1003\n1004, 1005, 1006", False),
+                                                         ("Invoices:\n1001, 1002, 1003, 1004, 1005", True)])
+def test_reference_may_list_numbers_on_several_lines(tmp_path, reference, is_ambiguous):
+    run_flatlog("init", "--directory", tmp_path, "--base-port=0")
+    content = (HEADER.strip() + f',reference\n1,2,5,840,"{reference}"\n').encode()
+    process = load_bytes(tmp_path / "cluster.toml", content, "--check")
+    if is_ambiguous:
+        assert "--skip-check joined-rows" in process.stderr
+        process = load_bytes(tmp_path / "cluster.toml", content, "--check", "--skip-check=joined-rows")
+    assert json.loads(process.stdout)["row_count"] == 1
 
 
 def test_long_numbers_that_end_in_zeros_are_accepted_with_evidence(tmp_path):
