@@ -65,6 +65,8 @@ struct RestoreOptions {
   bool allows_unrecorded_end = false;
   // Accepts a configuration whose StateMachineSettings::parameters differ from those of the restored state.
   bool allows_changed_settings = false;
+  // Accepts a snapshot that a state check in the entries after it contradicts.
+  bool allows_unconfirmed_state = false;
 };
 
 struct RestoreResult {

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "protocol/state_machine_id.h"
+#include "session/replay_check.h"
 
 namespace flatlog {
 namespace {
@@ -23,9 +24,22 @@ class SettingsInput final : public SnapshotInput {
   const ReplicatedState& state_;
 };
 
+void report_mismatch(const ReplayCheck::Mismatch& mismatch, Index snapshot_index, bool is_allowed) {
+  const std::string cause = fmt::format(
+      "the state at index {} differs from the one that a majority recorded (state_checksum={:016x}, expected {:016x}), "
+      "so the snapshot at index {} or this executable has diverged",
+      mismatch.index, mismatch.own_checksum, mismatch.expected_checksum, snapshot_index);
+  if (is_allowed) return log_message(LogLevel::kWarning, "{}", cause);
+  throw_error(
+      "{}. Restore another backup with the later entries, or accept that state with --allow-unconfirmed-state "
+      "(RestoreOptions::allows_unconfirmed_state), and reconcile it",
+      cause);
+}
+
 }  // namespace
 
-std::vector<EntryId> replay_archive(const ArchiveReader& reader, Index last_index, ReplicatedState& state) {
+std::vector<EntryId> replay_archive(const ArchiveReader& reader, Index last_index, ReplicatedState& state,
+                                    bool allows_refuted_state) {
   std::optional<CorruptSnapshot> corruption;  // Of the newest snapshot.
   std::optional<EntryId> base_id;
   for (Index max_index = last_index; !base_id;) {
@@ -42,9 +56,12 @@ std::vector<EntryId> replay_archive(const ArchiveReader& reader, Index last_inde
   };
   std::vector trailing_ids{*base_id};
   ProgressLog progress("replaying the entries");
+  ReplayCheck replay_check;
   try {
     reader.read_entries(base_id->index + 1, last_index, base_id, [&](const Entry& entry) {
       state.apply_entry(entry);
+      if (entry.header.type == EntryType::kCheckpoint) replay_check.record_checkpoint(entry, state);
+      replay_check.compare_record(entry.header);
       if (entry.header.type == EntryType::kCommand) trailing_ids.clear();
       if (trailing_ids.size() < kMaxTrailingIdCount) trailing_ids.push_back(entry.get_id());
       progress.add_bytes(get_entry_size(entry.payload.size()));
@@ -55,6 +72,8 @@ std::vector<EntryId> replay_archive(const ArchiveReader& reader, Index last_inde
   }
   check_corruption_is_passed();
   if (state.get_applied_id().index == 0) throw_error("there is no entry to restore; the first entry has index 1");
+  if (const auto& mismatch = replay_check.get_mismatch())
+    report_mismatch(*mismatch, base_id->index, allows_refuted_state);
   return trailing_ids;
 }
 

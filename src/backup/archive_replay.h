@@ -11,8 +11,9 @@ namespace flatlog {
 
 // Brings the new `state` to `last_index`, or to the end of `reader` if that is kMaxIndex. The entries after an older
 // snapshot replace a corrupt one. Returns the ids of the last command, or else of the snapshot's last entry, and of
-// the first few entries after it.
-std::vector<EntryId> replay_archive(const ArchiveReader& reader, Index last_index, ReplicatedState& state);
+// the first few entries after it. Throws Error if a state record contradicts `state`, unless `allows_refuted_state`.
+std::vector<EntryId> replay_archive(const ArchiveReader& reader, Index last_index, ReplicatedState& state,
+                                    bool allows_refuted_state);
 
 struct LoggedConfiguration {
   ClusterSettings settings;

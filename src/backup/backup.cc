@@ -72,9 +72,9 @@ Index copy_committed_log(RemoteLog& log, const LogEndSet& logs, const BackupOpti
   const auto try_bridge_hole = [&] {
     if (logs.has_majority(log.get_config())) return false;
     if (append_source_entries(options.source_directories, log.get_config(), writer)) return true;
-    if (!has_tried_entries) return true;
+    if (!has_tried_entries && !options.allows_unconfirmed_state) return true;
     if (skip_to_published_snapshot(log, logs.log_ends, writer)) return true;
-    if (!skip_to_unconfirmed_snapshot(log, logs.log_ends, options, writer)) return false;
+    if (!skip_to_unconfirmed_snapshot(log, logs.log_ends, options, writer)) return !has_tried_entries;
     unconfirmed_snapshot_index = writer.get_last_id().index;
     return true;
   };
@@ -141,8 +141,12 @@ BackupResult retry_backup(RemoteLog& log, const fs::path& directory, const LogEn
       return write_backup(log, directory, logs, options, min_snapshot_index);
     } catch (const IndexNotRetained& error) {
       if (attempt_count == kMaxAttemptCount) {
-        throw_error("the log wrapped during each of {} snapshot downloads; raise segment_count, or use a faster link",
-                    attempt_count);
+        throw_error("the log wrapped during each of {} snapshot downloads; raise segment_count, or use a faster link{}",
+                    attempt_count,
+                    logs.has_majority(log.get_config())
+                        ? ""
+                        : ". If `flatlog status` shows that the survivors have diverged, see \"Diverged results\" in "
+                          "docs/operations/runbook.md");
       }
       // The snapshot may have come from a node that is far behind.
       min_snapshot_index = std::max<Index>(error.get_first_available_index(), 2) - 1;

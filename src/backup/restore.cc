@@ -113,7 +113,8 @@ RestoreResult restore_cluster(const fs::path& config_path, const RestoreOptions&
   LocalState local(config, type);
   local.arena.request_huge_pages();
   ReplicatedState& state = local.state;
-  const std::vector<EntryId> trailing_ids = replay_archive(reader, options.last_index, state);
+  const std::vector<EntryId> trailing_ids =
+      replay_archive(reader, options.last_index, state, options.allows_unconfirmed_state);
   if (!options.allows_changed_settings) check_parameters_are_kept(state, config_path);
   RestoreResult result{.last_index = state.get_applied_id().index, .last_timestamp_ns = state.get_timestamp_ns()};
   result.first_new_index = compute_restored_first_index(result.last_index + 1, config.cluster_id);

@@ -235,6 +235,8 @@ void add_restore_command(CLI::App& app) {
   add_replica_option(*command, options.replica_id, "Create only this replica's directory; needs --to N");
   command->add_flag("--allow-changed-settings", options.allows_changed_settings,
                     "Accept that --config changes settings of the restored state, such as id_retention_s");
+  command->add_flag("--allow-unconfirmed-state", options.allows_unconfirmed_state,
+                    "Accept a snapshot that a later state check contradicts");
   add_json_flag(*command, arguments->is_json);
   command->callback([arguments] { run_restore(*arguments); });
   app.failure_message([command](const CLI::App* parent, const CLI::Error& error) {

@@ -127,7 +127,8 @@ class NewClusterDirectory final : public ReplacementCluster {
     if (arguments_.init_options.hosts.empty()) return restore_cluster(config_path_, restore_options, type_).last_index;
     // This fails where `restore` would on each host, while the old nodes still run.
     LocalState local(load_config(config_path_), type_);
-    replay_archive(ArchiveReader(options.source_directories), options.last_index, local.state);
+    replay_archive(ArchiveReader(options.source_directories), options.last_index, local.state,
+                   options.allows_unconfirmed_state);
     return local.state.get_applied_id().index;
   }
 
@@ -216,8 +217,9 @@ void print_result(const RecoverArguments& arguments, const NewClusterDirectory& 
   for (const fs::path& source : options.source_directories) sources += fmt::format(" --from {}", source.string());
   fmt::print(
       "Stop the old nodes. Copy these files to the host of each replica N, and run this before `flatlog serve`:\n"
-      "  flatlog restore --config {}{} --to {}{} --replica N\n",
-      config_path, sources, options.last_index, cluster.has_changed_settings() ? " --allow-changed-settings" : "");
+      "  flatlog restore --config {}{} --to {}{}{} --replica N\n",
+      config_path, sources, options.last_index, cluster.has_changed_settings() ? " --allow-changed-settings" : "",
+      options.allows_unconfirmed_state ? " --allow-unconfirmed-state" : "");
 }
 
 void run_recover(const RecoverArguments& arguments) {

@@ -119,6 +119,7 @@ struct StateCheckState {
   Downloads backups;  // Those with kBackupRequestFlag.
   Downloads others;
   std::atomic<bool> has_independent_state = false;  // See StatusDetails.
+  std::atomic<bool> is_refuted = false;             // A state record has contradicted this node's state.
   // An observer may be cut off, so it refers subscribers to the replicas for snapshots above this index.
   std::atomic<Index> deferred_index = std::numeric_limits<Index>::max();
   // Unless it is 0, a download waits for a comparison at a later index.

@@ -19,6 +19,7 @@ void restore_backup(const std::filesystem::path& backup_directory, const BackupO
                     ReplacementCluster& replacement, RecoveryResult& result) {
   RestoreOptions& restore = result.restore;
   restore.allows_unrecorded_end = true;
+  restore.allows_unconfirmed_state = options.allows_unconfirmed_state;
   if (is_backup_complete(result.backup)) restore.source_directories = options.source_directories;
   restore.source_directories.push_back(backup_directory);
   try {

@@ -39,6 +39,7 @@ void StateAuditor::run_timers(Index applied_index, Index installed_index, bool h
   if (check_time_ns_ == 0) check_time_ns_ = leader_time_ns_ = raft_.get_running_time_ns();
   const StateChecksum checksum = source_.get_state_checksum();
   const ResultProbe own_probe{checksum.index, checksum.checksum};
+  if (const auto mismatch = source_.get_replay_mismatch()) declare_divergence(*mismatch);
   compare_checksum(own_probe);
   update_waits(applied_index, own_probe.index);
   const bool is_copy = installed_index > std::max(agreed_index_, replica_.published.restored_index.load());
@@ -67,10 +68,15 @@ void StateAuditor::compare_checksum(const ResultProbe& own_probe) {
   } else if (*record.checksum == own_probe.checksum) {
     confirmed_index_ = own_probe.index;
   } else {
-    results_.declare_divergence(
-        "its state at index {} differs from the majority's (state_checksum={:016x}, expected {:016x})", own_probe.index,
-        own_probe.checksum, *record.checksum);
+    declare_divergence({own_probe.index, own_probe.checksum, *record.checksum});
   }
+}
+
+void StateAuditor::declare_divergence(const ReplayCheck::Mismatch& mismatch) {
+  if (replica_.tasks.state_check.is_refuted.exchange(true)) return;
+  results_.declare_divergence(
+      "its state at index {} differs from the majority's (state_checksum={:016x}, expected {:016x})", mismatch.index,
+      mismatch.own_checksum, mismatch.expected_checksum);
 }
 
 void StateAuditor::update_waits(Index applied_index, Index checksum_index) {

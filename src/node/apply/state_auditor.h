@@ -40,6 +40,7 @@ class StateAuditor {
   };
 
   void compare_checksum(const ResultProbe& own_probe);
+  void declare_divergence(const ReplayCheck::Mismatch& mismatch);
   // `checksum_index` is that of this node's last state checksum.
   void update_waits(Index applied_index, Index checksum_index);
   void record_request(Wait& wait, StateCheckState::Downloads& downloads, Index applied_index) const;

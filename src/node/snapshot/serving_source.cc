@@ -28,11 +28,13 @@ ServingSource::ServingSource(const ReplicaView& replica, ReplicatedState& state,
 
 void ServingSource::record_rare_entry(const Entry& entry) {
   if (oracle_ != nullptr) oracle_->record_entry(entry);
+  replay_check_.compare_record(entry.header);
   if (entry.header.type != EntryType::kCheckpoint || state_.get_result_checker().get_divergence()) return;
   if (has_recovered_) {
     open_view(ViewPurpose::kChecksum);
   } else {
     skipped_checkpoint_index_ = entry.header.index;
+    replay_check_.record_checkpoint(entry, state_);
   }
   if (load_struct<CheckpointRequest>(entry.payload).saves_snapshot == 0) return;
   progress_.requested_index = entry.header.index;
@@ -56,6 +58,7 @@ void ServingSource::publish_progress() {
 void ServingSource::record_load() {
   if (oracle_ != nullptr) oracle_->record_load(state_);
   applied_bytes_ = 0;
+  replay_check_ = {};
   progress_ = {.loaded_checksum = state_.get_result_checksum()};
   publish_progress();
 }

@@ -23,7 +23,8 @@ class ServingSource final : public SnapshotSource, public Task {
   // Call after each entry is applied.
   void record_entry(const Entry& entry) {
     applied_bytes_ += get_entry_size(entry.payload.size());
-    if (oracle_ != nullptr || entry.header.type == EntryType::kCheckpoint) [[unlikely]] {
+    if (oracle_ != nullptr || entry.header.type == EntryType::kCheckpoint || decode_state_record(entry.header))
+        [[unlikely]] {
       record_rare_entry(entry);
     }
   }
@@ -49,6 +50,9 @@ class ServingSource final : public SnapshotSource, public Task {
   // Call before an install, and record_load after each load.
   void abort_views() { images_.abort_views(); }
   void record_load();
+  [[nodiscard]] std::optional<ReplayCheck::Mismatch> get_replay_mismatch() const override {
+    return replay_check_.get_mismatch();
+  }
 
   // ---- Other threads ----
 
@@ -78,6 +82,7 @@ class ServingSource final : public SnapshotSource, public Task {
   std::uint64_t applied_bytes_ = 0;
   SourceProgress progress_;
   bool has_recovered_ = false;
+  ReplayCheck replay_check_;
   TableSet values_;
   BeforeImageLog images_;
   alignas(kCacheLineBytes) Seqlock<SourceProgress> published_progress_;

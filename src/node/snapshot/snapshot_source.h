@@ -5,6 +5,7 @@
 
 #include "base/seqlock.h"
 #include "protocol/result_record.h"
+#include "session/replay_check.h"
 #include "session/replicated_state.h"
 #include "storage/storage.h"
 
@@ -81,6 +82,8 @@ class SnapshotSource {
   [[nodiscard]] virtual bool is_computing_checksum() const = 0;
   // Any thread. The applied index of a second instance while it saves or has a backlog, and otherwise kNotDelayed.
   [[nodiscard]] virtual Index get_delayed_index() const { return kNotDelayed; }
+  // For the sequencer. A state record that contradicts a checkpoint which was replayed at the start.
+  [[nodiscard]] virtual std::optional<ReplayCheck::Mismatch> get_replay_mismatch() const { return std::nullopt; }
   // Any thread. Of the last checkpoint that has one.
   [[nodiscard]] StateChecksum get_state_checksum() const { return state_checksum_.load(); }
 

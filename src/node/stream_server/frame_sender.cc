@@ -198,7 +198,10 @@ bool FrameSender::read_log(const StreamRound& round, Consumer& consumer) {
 bool FrameSender::send_from_snapshot(const StreamRound& round, Consumer& consumer) {
   try {
     // Equal results do not prove an equal state, so even a snapshot from before the first differing result is suspect.
-    if (replica_.tasks.latches.has_diverged) {
+    // No executable repairs a refuted state, and it may be all that is left, so an operator can accept it.
+    const bool is_accepted = consumer.get_request().salvages_snapshot != 0 && replica_.tasks.state_check.is_refuted &&
+                             !replica_.storage.is_read_only();
+    if (replica_.tasks.latches.has_diverged && !is_accepted) {
       consumer.finish_with_error(round, DisconnectReason::kUnreadable);
     } else if (consumer.get_cursor().snapshot_reader) {
       return send_snapshot_data(round, consumer);
