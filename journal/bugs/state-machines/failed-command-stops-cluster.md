@@ -24,7 +24,7 @@ Rejected on paper:
 **Mixed versions.** A node of 0.4.0 exits at such a command, refuses a snapshot that still holds its outcome, and refuses the key. It never applies
 anything else in its place.
 
-**Not fixed.** An `advance_time` that throws would do so at each later entry too, and the command that set the timer was acknowledged. That needs a new executable.
+**Not fixed.** An `advance_time` that throws would do so at each later entry too, and the command that set the timer was acknowledged. That [needs a new executable](failed-timer-stops-cluster.md).
 A skip of a command that a majority has applied is undetected if all of them crashed before the next result record, at most a quarter of an election timeout later.
 
 **Cost.** One test of an empty list and two of the failure field per command.

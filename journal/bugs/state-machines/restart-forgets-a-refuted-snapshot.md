@@ -12,7 +12,7 @@ five voters, `recover` took that snapshot instead of the other survivor's, and t
 
 A restart had been the only way to recover from a sole survivor with such a snapshot. `--allow-unconfirmed-state` now accepts it, and `restore` has that flag too.
 
-**Cost.** One state checksum in a restart or restore whose entries include a check, which is about 0.5 s per 182 MiB. Each earlier `admin checksum` after the snapshot adds one, up to four in all.
+**Cost.** One state checksum in a restart or restore whose entries include a check, which [took 0.5 s for 182 MiB](diverged-state-enters-backup.md). Restarts were not timed. Each earlier `admin checksum` after the snapshot adds one, up to four in all.
 
 **Not fixed.** The comparison is missed if four checkpoints without a record come first, or if the snapshot was saved at or after the checkpoint and no later check is in the log.
 A node compares only once it knows that the record is committed; `restore` always does.

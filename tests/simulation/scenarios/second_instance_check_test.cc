@@ -10,6 +10,7 @@ namespace {
 struct PaddingBuild {
   std::byte value{};
   std::size_t save_count = 0;
+  std::byte* queried_byte = nullptr;  // Of the instance that has answered the last query.
 };
 
 // Its state is padding that no result shows.
@@ -19,6 +20,11 @@ class PaddingStateMachine final : public StateMachine {
   std::size_t apply_command(const CommandContext& /*context*/, Bytes /*command*/, ResultBuffer /*result*/) override {
     return 0;
   }
+  [[nodiscard]] std::size_t execute_query(Bytes /*query*/, ResultBuffer result) const override {
+    build_.queried_byte = padding_.data();
+    result[0] = padding_[0];
+    return 1;
+  }
   void save_snapshot(SnapshotOutput& output) const override {
     ++build_.save_count;
     output.write_bytes(padding_);
@@ -27,7 +33,7 @@ class PaddingStateMachine final : public StateMachine {
 
  private:
   PaddingBuild& build_;
-  std::vector<std::byte> padding_;
+  mutable std::vector<std::byte> padding_;  // A test may change it, as a memory error does.
 };
 
 struct PaddingTypes {
@@ -188,6 +194,20 @@ TEST_F(SecondInstanceCheckScenario, KnownIssueSubscriberGetsADivergedSnapshotDur
   start_with_values({0, 1, 0});
   begin_second_save();
   check_known_issue(!try_download_snapshot(2, /*is_backup=*/false), "a subscriber gets a diverged snapshot");
+}
+
+TEST_F(SecondInstanceCheckScenario, KnownIssueErrorInTheServingInstanceIsNotFound) {
+  start_with_values({0, 0, 0});
+  const auto query_value = [&] {
+    RawClient client(get_cluster(), wait_for_leader());
+    client.send_request(RequestType::kQuery, {});
+    return client.receive_reply().payload.at(0);
+  };
+  ASSERT_EQ(query_value(), std::byte{0});
+  *builds[0].queried_byte = std::byte{1};
+  get_cluster().advance_time(70 * kSecond);
+  ASSERT_NE(get_node(1).get_status().state_checksum_index, 0);
+  check_known_issue(query_value() == std::byte{0}, "the leader answers a query wrongly after a state check");
 }
 
 TEST_F(SecondInstanceCheckScenario, DisputeIsInTheStatus) {

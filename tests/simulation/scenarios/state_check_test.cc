@@ -248,17 +248,17 @@ TEST_F(StateCheckScenario, SaveDuringASuccessfulRebuildDoesNotExemptTheNextOne) 
 TEST_F(StateCheckScenario, BackupFromALeaderWaitsForVotersThatFetch) {
   ClusterOptions options{.replica_count = 3};
   options.config.segment_count = 200;
-  options.config.catch_up_bytes_per_s = kMebibyte;
   start_with_flipped_bit(1, options);
   save_snapshots();
   crash_nodes({2});
   commit_commands(2 * options.config.ring_size_bytes / 1000, 1000);
-  crash_nodes({3});
   start_nodes({2});
-  wait_until("replica 2 fetches", [&] {
-    return std::ranges::any_of(get_status(1).peers,
-                               [](const PeerStatus& peer) { return peer.id == 2 && peer.is_catching_up != 0; });
-  });
+  wait_until("replica 2 runs", [&] { return get_status(2).id != 0; });
+  get_node(2).pause_task("fetcher", 600 * kMillisecond);
+  wait_until("replica 2 fetches",
+             [&] { return std::ranges::count(get_status(1).peers, 1, &PeerStatus::is_catching_up) == 1; });
+  crash_nodes({3});
+  advance_time(200 * kMillisecond);
   EXPECT_FALSE(try_download_from_cluster(get_cluster(), 1, /*is_backup=*/true));
 }
 
@@ -268,6 +268,22 @@ TEST_F(StateCheckScenario, KnownIssueLastSurvivorServesADivergedSnapshot) {
   crash_nodes({1, 3});
   check_known_issue(!try_download_from_cluster(get_cluster(), 2, /*is_backup=*/true),
                     "a backup gets a diverged snapshot");
+}
+
+TEST_F(StateCheckScenario, KnownIssueDownloadWithoutAMajorityWaitsForItsTimeout) {
+  start_cluster({.replica_count = 3});
+  save_snapshots();
+  crash_nodes({1, 3});
+  const Nanoseconds start_ns = get_now_ns();
+  ASSERT_TRUE(try_download_snapshot(2));
+  check_known_issue(get_now_ns() - start_ns < 10 * get_cluster().get_config().election_timeout_ns,
+                    "the download waits for a check that cannot commit");
+}
+
+TEST_F(StateCheckScenario, KnownIssueStarvedRebuildCopiesAnUncheckedState) {
+  start_cluster({.replica_count = 3});
+  rebuild_under_load_without_checksums();
+  check_known_issue(get_status(1).state_checksum_index != 0, "replica 3 has a snapshot that no check has confirmed");
 }
 
 // The History fails if a node loads the snapshot with the flipped bit.
