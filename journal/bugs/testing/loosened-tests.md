@@ -80,8 +80,7 @@ The tables above lacked these findings:
 | The ledger's memory test allows 470 instead of 400 MiB | Looser, and unchanged |
 | 792a8574, which sends a throttled session's packet at once, has no test | Not checked |
 
-These known issues of lost data, wrong answers and access have no expected failure: a group's first commit during a partition of the event servers (a proxy cannot cut them off, since their addresses must match);
-a killed event server without an archive; events of a diverged build; a consumer with the archiver's certificate; certificates of 0.3.0; and a learner's leaked key.
+Six known issues of lost data, wrong answers and access had no expected failure at that review. Each has one now, or is fixed.
 
 `Mutation.count_unverified_acknowledgements` now also accepts its symptom in any of five failing seeds. A model that did not make the change judged it as strict: a seed must still show the lost commit.
 
