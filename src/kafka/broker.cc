@@ -104,13 +104,17 @@ void Broker::serve_connection(service::ServiceConnection& connection) {
     connection.set_timeout(timeout_ns);
     const std::size_t size_bytes = receive_size(connection, kMaxRequestBytes);
     connection.set_timeout(std::min(timeout_ns, kTransferTimeoutNs));
-    // In parts, so that a request takes the budget only for the bytes that have arrived.
+    // The buffer doubles, so that a request takes memory and budget in proportion to the bytes that have arrived.
     std::string message;
-    message.reserve(size_bytes);
     while (message.size() < size_bytes) {
-      const std::size_t part_bytes = std::min(size_bytes - message.size(), BufferBudget::kUnreservedBytes / 2);
-      message += receive_message(connection, part_bytes);
-      request_reservation.reserve_message(message.size());
+      const std::size_t received_bytes = message.size();
+      const std::size_t buffer_bytes =
+          std::min(size_bytes, std::max(2 * received_bytes, BufferBudget::kUnreservedBytes / 2));
+      request_reservation.reserve_message(buffer_bytes);
+      std::string buffer(buffer_bytes, '\0');  // A resize of `message` could allocate more than the reservation.
+      std::ranges::copy(message, buffer.begin());
+      std::ignore = std::exchange(message, std::move(buffer));  // An assignment would leave the old memory in `buffer`.
+      connection.read_bytes(std::as_writable_bytes(std::span(message).subspan(received_bytes)));
     }
     return message;
   };

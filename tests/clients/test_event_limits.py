@@ -122,6 +122,27 @@ def test_incomplete_requests_take_no_memory_of_responses_and_only_their_own_size
             assert len(response.groups) == 60
 
 
+def test_incomplete_requests_do_not_allocate_their_announced_size(start_cluster, create_instance):
+    """An allocation can reuse resident pages, so it counts although the request has not written to it."""
+    def read_allocated_bytes():
+        return 1024 * int(re.search(r"VmData:\s+(\d+)", Path(f"/proc/{instance.process.pid}/status").read_text())[1])
+
+    def count_unread_bytes():
+        rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+        return sum(int(row[4].split(":")[1], 16) for row in rows if row[1].endswith(f":{port:04X}"))
+
+    instance = create_instance(start_cluster())
+    instance.start().wait_for_index(1).stop()
+    instance.start("--no-follow").wait_for_index(1)  # No background save allocates.
+    with contextlib.ExitStack() as cleanup:
+        connections = [cleanup.enter_context(KafkaConnection(instance).check_access().socket) for _ in range(150)]
+        port, initial_bytes = connections[0].getpeername()[1], read_allocated_bytes()
+        for connection in connections:
+            connection.sendall(struct.pack(">i", MAX_REQUEST_BYTES) + bytes(1000))
+        wait_until(lambda: count_unread_bytes() == 0)
+        assert read_allocated_bytes() - initial_bytes < len(connections) * MAX_REQUEST_BYTES / 2
+
+
 def test_connections_share_few_malloc_arenas(start_cluster, create_instance):
     instance = create_instance(start_cluster()).start().wait_for_index(1)
     with contextlib.ExitStack() as cleanup:

@@ -7,8 +7,8 @@ above the remaining 1 MiB, also an answer to a peer, then closed its connection,
 
 **Cause.** A request reserved its announced size, from the budget of the responses.
 
-**Fix.** It reserves only the bytes that have arrived, from a budget of 64 MiB for requests.
+**Fix.** It reserves at most twice the bytes that have arrived, from a budget of 64 MiB for requests.
 
-**Cost.** 64 MiB more in the worst case, and one copy of each request. 35 almost complete requests of 2 MiB still refuse other requests above 128 KiB for 60 s.
+**Cost.** 64 MiB more in the worst case, and one copy of each request. 35 half-complete requests of 2 MiB still refuse other requests above 128 KiB for 60 s.
 
 **Test.** `test_incomplete_requests_take_no_memory_of_responses_and_only_their_own_size`.
