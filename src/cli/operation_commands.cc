@@ -108,7 +108,7 @@ void save_revocations(const Config& config, const CertificateStamp& revocation, 
   if (!result.revocations) {
     log_message(LogLevel::kWarning,
                 "the leader has not reported its revocations, so {} lacks those of other operators. Before copying "
-                "it, repeat this command with a leader of version 0.5",
+                "it, repeat this command. A leader of version 0.4 never reports them",
                 get_revocation_path(tls_directory).native());
   }
   try {

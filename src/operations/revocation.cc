@@ -63,6 +63,24 @@ std::optional<std::vector<CertificateStamp>> fetch_revocations(ClusterOperator& 
   return std::nullopt;
 }
 
+// Commits another entry with `revocation`, and waits until the connected nodes of `ids` enforce it.
+RevocationResult confirm_revocation(ClusterOperator& cluster, const CertificateStamp& revocation,
+                                    const std::vector<ReplicaId>& ids) {
+  const LeaderReply reply = cluster.send_record(RequestType::kRevokeCertificates, revocation);
+  RevocationResult result{reply.index};
+  const ClusterView view = cluster.wait_for_complete_view([&](const ClusterView& current) {
+    const auto id = std::ranges::find_if(
+        ids, [&](ReplicaId each) { return is_connected(current, each) && !is_enforcing(current, each, result.index); });
+    return id == ids.end() ? "" : fmt::format("the revocation is committed, but node {} does not enforce it yet", *id);
+  });
+  for (const ReplicaId id : ids)
+    (is_enforcing(view, id, result.index) ? result.enforcing_ids : result.pending_ids).push_back(id);
+  // Unlike the leader of a view, the sender of that reply has shown a voter's certificate.
+  if (is_enforcing(view, reply.leader_id, result.index))
+    result.revocations = fetch_revocations(cluster, *view.find_node(reply.leader_id));
+  return result;
+}
+
 }  // namespace
 
 RevocationResult revoke_certificates(ClusterOperator& cluster, const CertificateStamp& revocation,
@@ -82,19 +100,14 @@ RevocationResult revoke_certificates(ClusterOperator& cluster, const Certificate
   });
   // The second entry proves the commit of the first to a node that restarts and finds no leader.
   cluster.send_record(RequestType::kRevokeCertificates, revocation);
-  const LeaderReply reply = cluster.send_record(RequestType::kRevokeCertificates, revocation);
-  RevocationResult result{reply.index};
-  const ClusterView view = cluster.wait_for_complete_view([&](const ClusterView& current) {
-    const auto id = std::ranges::find_if(
-        ids, [&](ReplicaId each) { return is_connected(current, each) && !is_enforcing(current, each, result.index); });
-    return id == ids.end() ? "" : fmt::format("the revocation is committed, but node {} does not enforce it yet", *id);
-  });
-  for (const ReplicaId id : ids)
-    (is_enforcing(view, id, result.index) ? result.enforcing_ids : result.pending_ids).push_back(id);
-  // Unlike the leader of a view, the sender of that reply has shown a voter's certificate.
-  if (is_enforcing(view, reply.leader_id, result.index))
-    result.revocations = fetch_revocations(cluster, *view.find_node(reply.leader_id));
-  return result;
+  RevocationResult result = confirm_revocation(cluster, revocation, ids);
+  if (result.revocations) return result;
+  // The leader may have failed before it reported its list.
+  try {
+    return confirm_revocation(cluster, revocation, ids);
+  } catch (const Error&) {
+    return result;
+  }
 }
 
 }  // namespace flatlog

@@ -257,6 +257,19 @@ TEST_F(OperationsScenario, RevocationReturnsAListOfSeveralReplies) {
   EXPECT_EQ(run_operation(revoke_all), "");
 }
 
+TEST_F(OperationsScenario, RevocationReturnsTheListIfTheLeaderCrashesAtAnyStep) {
+  for (Nanoseconds delay_ns = 0; delay_ns < 60 * kMillisecond; delay_ns += 2 * kMillisecond) {
+    start_cluster({.replica_count = 3});
+    get_cluster().get_scheduler().schedule_after(delay_ns, [this] { crash_nodes({1}); });
+    const Operation revoke = [&](ClusterOperator& cluster) {
+      EXPECT_EQ(revoke_certificates(cluster, kGatewayCertificate, kAdminCertificate).revocations,
+                std::vector{kGatewayCertificate})
+          << "delay_ns=" << delay_ns;
+    };
+    EXPECT_EQ(run_operation(revoke), "");
+  }
+}
+
 TEST_F(OperationsScenario, SurvivorWithAStalledDiskReportsTheLostMajority) {
   start_cluster();
   stall_disks({2}, kHour);
