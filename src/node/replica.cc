@@ -253,6 +253,7 @@ Replica::~Replica() = default;
 void Replica::recover() {
   parts_->sequencer->recover();
   parts_->code_tracker.load_start_history(parts_->storage->get_snapshot_store());
+  if (parts_->code_tracker.is_rolled_back()) parts_->sequencer->record_rollback();
   enforce_revocations();
   parts_->view.network.start_listening();
 }

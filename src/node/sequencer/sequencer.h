@@ -53,6 +53,8 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
 
   // Blocks while it replays the disk.
   void recover();
+  // Call after recover, if a later executable has run on this node.
+  void record_rollback() { state_auditor_.record_rollback(recovered_index_); }
   std::size_t poll(Nanoseconds now_ns) override;
   [[nodiscard]] StallRecorder& get_stall_recorder() { return stalls_; }
 

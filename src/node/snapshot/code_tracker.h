@@ -18,6 +18,8 @@ class CodeTracker {
   // False for a built-in state machine.
   [[nodiscard]] bool is_enabled() const { return id_.is_set(); }
   [[nodiscard]] const CodeId& get_id() const { return id_; }
+  // Whether code that came after this process's has run on the node.
+  [[nodiscard]] bool is_rolled_back() const { return start_history_.has_later_id(id_); }
   // Returns the history of the state that `reader` has.
   [[nodiscard]] CodeHistory read_history(const SnapshotReader& reader) const;
   // Returns the history of a state that this process has computed from one with `history`.

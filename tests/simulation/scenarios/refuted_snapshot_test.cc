@@ -119,6 +119,32 @@ TEST_F(RefutedSnapshotScenario, RestartRepairsAnErrorThatNoSnapshotHas) {
   EXPECT_EQ(get_result_state(2), ResultState::kConsistent);
 }
 
+TEST_F(RefutedSnapshotScenario, StateRecordOfARolledBackExecutableRefutesNoSnapshot) {
+  ClusterOptions options{.replica_count = 3};
+  options.node.is_embedded = true;
+  start_cluster(kVersion1, options);
+  allow_divergence();
+  const auto restart_with_executable = [&](std::uint64_t executable_id) {
+    instances.clear();
+    for (const ReplicaId id : {1, 2, 3}) {
+      get_node(id).set_state_machine_type(type);
+      get_node(id).set_executable_id(executable_id);
+      restart_replica(id);
+    }
+  };
+  restart_with_executable(2);
+  save_snapshots();
+  restart_with_executable(3);
+  for (HiddenValue* instance : instances) instance->flip_bit();
+  get_cluster().advance_time(61 * kSecond);
+  commit_commands(3);
+  for (int count = 0; count < 2; ++count) {
+    restart_with_executable(2);
+    for (const ReplicaId id : {1, 2, 3}) ASSERT_EQ(get_result_state(id), ResultState::kConsistent) << id;
+    commit_commands(1);
+  }
+}
+
 TEST_F(RefutedSnapshotScenario, OnlySurvivorIsRestoredOnlyIfTheOperatorAcceptsItsState) {
   restart_with_refuted_snapshot();
   const auto has_message = [](const char* text) { return testing::ThrowsMessage<Error>(testing::HasSubstr(text)); };

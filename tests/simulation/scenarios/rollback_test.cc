@@ -71,6 +71,24 @@ TEST_F(RollbackScenario, ExecutableThatWasItselfRolledBackIsRecognized) {
   EXPECT_FALSE(has_warning(1));
 }
 
+TEST_F(RollbackScenario, StateRecordOfTheLaterExecutableIsIgnored) {
+  start_upgraded_cluster();
+  restart_nodes({1, 2, 3}, kChanged);
+  get_cluster().advance_time(61 * kSecond);
+  pay_amount(100);
+  restart_nodes({1, 2, 3}, kCorrect);
+  for (const ReplicaId id : {1, 2, 3}) ASSERT_EQ(get_result_state(id), ResultState::kConsistent) << id;
+  EXPECT_EQ(read_total(), 900);
+}
+
+TEST_F(RollbackScenario, StateCheckAfterARollbackStillFindsADivergence) {
+  start_upgraded_cluster();
+  restart_nodes({1, 2, 3}, kChanged);
+  restart_node(1, kCorrect);
+  get_cluster().advance_time(61 * kSecond);
+  EXPECT_EQ(get_result_state(1), ResultState::kDiverged);
+}
+
 TEST_F(RollbackScenario, DownloadsASnapshotAtTheSameIndex) {
   start_upgraded_cluster();
   restart_node(1, kChanged);
