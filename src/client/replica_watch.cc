@@ -54,7 +54,7 @@ Nanoseconds ReplicaWatch::advance_time(Nanoseconds now_ns) {
   if (dial_.is_pending()) finish_dial(now_ns);
   is_rejection_outdated_ = dial_status_ == DialStatus::kRejected && now_ns - rejection_time_ns_ > kMaxRejectionAgeNs;
   if (is_rejection_outdated_) skip_redial_delay();
-  if (connection_.is_open() && now_ns >= idle_deadline_ns_) {
+  if (connection_.is_open() && now_ns >= get_deadline()) {
     if (is_awaiting_notice_) {
       close_connection("no answer within retransmission_timeout_ns", now_ns);
     } else {
@@ -64,7 +64,7 @@ Nanoseconds ReplicaWatch::advance_time(Nanoseconds now_ns) {
   if (is_request_unsent_) is_request_unsent_ = !connection_.append_frame(RequestHeader{.frame = kRequestFrameHeader});
   if (connection_.has_output() && !connection_.write_output()) handle_remote_close(now_ns);
   if (connection_.is_open())
-    return connection_.has_output() || is_request_unsent_ ? now_ns + 100 * kMicrosecond : idle_deadline_ns_;
+    return connection_.has_output() || is_request_unsent_ ? now_ns + 100 * kMicrosecond : get_deadline();
 
   if (id_ == 0) return dial_.get_poll_deadline(now_ns);
   if (!dial_.is_pending() && now_ns >= next_dial_time_ns_) {
@@ -130,7 +130,9 @@ void ReplicaWatch::discard_revoked_notice(std::span<const CertificateStamp> revo
 
 void ReplicaWatch::invalidate_notice(Nanoseconds now_ns) {
   notice_.is_serving = 0;
-  if (connection_.is_open()) request_notice(now_ns);
+  reply_deadline_ns_ = 0;
+  const bool is_notice_overdue = is_awaiting_notice_ && now_ns >= idle_deadline_ns_;
+  if (connection_.is_open() && !is_notice_overdue) request_notice(now_ns);
 }
 
 void ReplicaWatch::discard_outdated_notice(Nanoseconds now_ns) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <string>
 #include <string_view>
@@ -59,18 +60,22 @@ class ReplicaWatch {
   // notice keeps sessions from connecting, so it must still be replaced in time.
   void record_reply(Nanoseconds now_ns) {
     if (is_awaiting_notice_ && !is_notice_inherited_)
-      idle_deadline_ns_ = compute_deadline(now_ns, options_.idle_timeout_ns);
+      reply_deadline_ns_ = compute_deadline(now_ns, options_.idle_timeout_ns);
   }
   // Treats the replica as not serving until it sends another notice, and asks for one.
   void invalidate_notice(Nanoseconds now_ns);
   // The client has learned of a new term, which the notices of the current connection may precede.
-  void mark_connection_outdated() { is_connection_outdated_ = true; }
+  void mark_connection_outdated() {
+    is_connection_outdated_ = true;
+    reply_deadline_ns_ = 0;
+  }
   // Drops the notice and dials again, unless it is from a connection made since mark_connection_outdated.
   void discard_outdated_notice(Nanoseconds now_ns);
   void discard_revoked_notice(std::span<const CertificateStamp> revocations, Nanoseconds now_ns);
   void skip_redial_delay() { next_dial_time_ns_ = 0; }
 
  private:
+  [[nodiscard]] Nanoseconds get_deadline() const { return std::max(idle_deadline_ns_, reply_deadline_ns_); }
   void finish_dial(Nanoseconds now_ns);
   void request_notice(Nanoseconds now_ns);
   // Returns null, or why the connection must be closed.
@@ -97,6 +102,9 @@ class ReplicaWatch {
   bool is_request_unsent_ = false;
   bool is_awaiting_notice_ = false;
   Nanoseconds idle_deadline_ns_ = 0;
+  // Postpones idle_deadline_ns_. A possible change of the leader clears it, because only a notice can end that
+  // failover.
+  Nanoseconds reply_deadline_ns_ = 0;
   bool has_notice_ = false;
   bool is_notice_inherited_ = false;  // From the previous connection.
   LeaderNotice notice_;

@@ -7,6 +7,6 @@ Found in the [overload on separate machines](../../overload-on-separate-machines
 **Fix.** While a notice is overdue, each reply that the leader gives as the leader restarts the watch's timeout. So a loop loses its leader only after `retransmission_timeout_ns` without any of them.
 A refusal as a non-leader, a closed connection and another replica's notice of a later term act as before. The runs on separate machines were not repeated.
 
-**Cost.** Each reply has two more comparisons, which were not timed. A dead watch connection is replaced only once the replies pause.
+**Cost.** Each reply has two more comparisons, which were not timed. A dead watch connection is replaced only once the replies pause, or [the leader may have changed](silent-watch-delays-a-reelection.md).
 
 **Tests.** `RefusalTest.FullPoolBesideASilentWatchConnectionIsBusy` and `SilentWatchConnectionIsReplacedOnceTheRepliesEnd`.

@@ -62,6 +62,34 @@ TEST_F(RefusalTest, FullPoolWithoutALeaderIsNotLeader) {
   }
 }
 
+class OverdueNoticeTest : public ClientFixture {
+ protected:
+  // Returns when only the leader's replies keep its silent watch connection open.
+  void SetUp() override {
+    open_ready_session();
+    get_replica(1).silence_watches();
+    const std::uint64_t accepted_count = get_replica(1).get_accepted_count();
+    for (int count = 0; count < 30; ++count) {
+      submit_command("a");
+      ASSERT_THAT(get_statuses(collect_completions(100 * kMillisecond)), testing::ElementsAre(Status::kOk));
+    }
+    ASSERT_EQ(get_replica(1).get_accepted_count(), accepted_count);
+  }
+};
+
+TEST_F(OverdueNoticeTest, NewTermReplacesTheWatchConnection) {
+  elect_leader(1);
+  collect_completions(10 * kMillisecond);
+  EXPECT_EQ(loop_->get_cluster_state().leader_id, 1);
+  EXPECT_EQ(loop_->get_cluster_state().term, term_);
+}
+
+TEST_F(OverdueNoticeTest, RefusalAsANonLeaderReplacesTheWatchConnection) {
+  script_command(1, {Status::kNotLeader});
+  submit_command("b");
+  EXPECT_THAT(get_statuses(collect_completions(10 * kMillisecond)), testing::ElementsAre(Status::kOk));
+}
+
 class QueryBacklogTest : public ClientFixture {
  protected:
   // The leader answers each attempt after `delay_ns`, unless the library has replaced its connection by then.

@@ -38,7 +38,7 @@ void ScriptedReplica::announce_leader(Term term, ReplicaId leader_id) {
   notice_ = {term, leader_id, leader_id == id_ ? 1U : 0U, log_.membership};
   const RequestHeader request{make_frame_header(RequestType::kWatchLeader, sizeof(RequestHeader))};
   for (auto& [number, client] : clients_) {
-    if (client.is_watching) send_reply(client.connection, request, {}, encode_notice());
+    if (client.is_watching && !client.is_silent) send_reply(client.connection, request, {}, encode_notice());
   }
   serve_requests();
 }
@@ -68,7 +68,7 @@ bool ScriptedReplica::read_requests(std::uint64_t number, ClientConnection& clie
     const auto request = load_struct<RequestHeader>(frame);
     const Bytes payload = frame.subspan(sizeof(request));
     requests_[static_cast<RequestType>(request.frame.type)].push_back({request, copy_text(payload), number});
-    answer_request(client, request, payload);
+    if (!client.is_silent) answer_request(client, request, payload);
   }
 }
 

@@ -56,6 +56,10 @@ class ScriptedReplica {
   void close_watches() {
     std::erase_if(clients_, [](const auto& client) { return client.second.is_watching; });
   }
+  // The current watch connections stay open, and get no further notice.
+  void silence_watches() {
+    for (auto& [number, client] : clients_) client.is_silent = client.is_watching;
+  }
   void close_session_connections() {
     std::erase_if(clients_, [](const auto& client) { return !client.second.is_watching; });
   }
@@ -70,6 +74,7 @@ class ScriptedReplica {
   struct ClientConnection {
     FrameConnection connection{64 * kKibibyte, 256 * kKibibyte};
     bool is_watching = false;
+    bool is_silent = false;
   };
 
   void accept_connections();
