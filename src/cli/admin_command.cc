@@ -194,11 +194,12 @@ void save_snapshots(AdminSession& session) {
 
 // Returns whether a node has passed the latest checkpoint from `index` on without a checksum, as by installing a
 // snapshot.
-bool is_checkpoint_skipped(const NodeStatuses& nodes, Index index) {
+bool is_checkpoint_skipped(AdminSession& session, NodeStatuses nodes, Index index) {
   for (const NodeStatus& node : nodes) index = std::max(index, node.status.state_checksum_index);
+  std::erase_if(nodes, [&](const NodeStatus& node) { return node.status.state_checksum_index >= index; });
+  session.get_client().fetch_details(nodes, std::min(kSecond, session.get_timeout_ns()));
   return std::ranges::any_of(nodes, [&](const NodeStatus& node) {
-    return node.status.state_checksum_index < index &&
-           (node.status.snapshot_index >= index || (node.details && node.details->skipped_checkpoint_index >= index));
+    return node.status.snapshot_index >= index || (node.details && node.details->skipped_checkpoint_index >= index);
   });
 }
 
@@ -210,7 +211,7 @@ void compare_checksums(AdminSession& session) {
   // Another checkpoint may follow this one, so any common index at or above it will do.
   NodeStatuses nodes = wait_for_checkpoint(
       session, "the state checksums", index, /*awaits_snapshots=*/false, [&](const NodeStatuses& active) {
-        if (is_checkpoint_skipped(active, index)) index = append_checkpoint();
+        if (is_checkpoint_skipped(session, active, index)) index = append_checkpoint();
         return std::ranges::all_of(active, [&](const NodeStatus& node) {
           return node.status.state_checksum_index >= index &&
                  node.status.state_checksum_index == active.front().status.state_checksum_index;

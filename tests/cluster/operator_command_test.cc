@@ -277,6 +277,27 @@ TEST(OperatorCommandTest, ChecksumIncludesANodeThatSkippedTheCheckpoint) {
   EXPECT_THAT(command.wait_for_result(), Succeeds());
 }
 
+TEST(OperatorCommandTest, ChecksumIncludesANodeThatReplayedTheCheckpoint) {
+  TestCluster cluster;
+  const ReplicaId leader_id = cluster.start_cluster();
+  const ReplicaId follower_id = cluster.find_follower();
+  cluster.run_request(
+      {"admin", "inject-fault", "--replica", fmt::to_string(follower_id), "--disk-delay-us", "600000000"});
+  const Index index = cluster.get_node_status(leader_id).at("last_index");
+  FlatlogProcess command({"admin", "checksum", "--timeout-ms", "50000", "--config", cluster.get_config_path()});
+  wait_until("the checkpoint", [&] { return cluster.get_node_status(leader_id).at("applied_index") > index; });
+  command.send_signal(SIGSTOP);
+  // The second start finds the checkpoint among the committed entries of its log.
+  for (int count = 0; count < 2; ++count) {
+    cluster.get_nodes().kill_node(follower_id);
+    cluster.get_nodes().start_node(follower_id);
+    cluster.deposit_amount(1, 1);
+    cluster.wait_for_convergence();
+  }
+  command.send_signal(SIGCONT);
+  EXPECT_THAT(command.wait_for_result(), Succeeds());
+}
+
 TEST(OperatorCommandTest, StatusShowsADamagedObserver) {
   TestCluster cluster({.replica_count = 1, .init_arguments = {"--observers", "1"}});
   cluster.start_cluster();
