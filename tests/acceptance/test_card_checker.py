@@ -48,6 +48,10 @@ def apply_posts(history: History, *flags_in_order: int) -> None:
         assert attempt.reply
         attempt.payload = encode_card_request(CardRequest(CardOperation.POST, flags, message_id=1))
         attempt.reply = attempt.reply._replace(payload=bytes(CARD_RESULT.size))
+        # A repeated datagram's reply would still have the original result.
+        for each in history.attempts:
+            each.ignored_replies = tuple(
+                copy for copy in each.ignored_replies if copy[0].log_index != attempt.reply.log_index)
 
 
 def apply_post_twice(history: History) -> None:

@@ -88,3 +88,8 @@ Six known issues of lost data, wrong answers and access had no expected failure 
 
 `test_read_returns_the_commands_of_all_frames_that_have_arrived` failed in the first run of all tests on two cores: its read returned before the subscription's thread had received the second frame.
 It now waits until that thread asks for the entry after the last one, so the frames have arrived.
+
+## A mutation that a repeated reply undid
+
+Two cases of `test_checker_rejects_mutated_history` failed in one CI run. They replace the results of the first card commands, but the recorded run had answered the first command three times over datagrams.
+The checker took the last copy, which still had the original decline. The mutation now removes those copies. The assertion is unchanged, and both cases pass on the recording that failed.
