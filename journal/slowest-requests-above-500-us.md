@@ -123,3 +123,20 @@ Commit e2719ce0, traced as before, but on a noisy host with 5.5 and 11.5 s stole
 
 - Sampling with `perf` seemed the direct way. But timer interrupts are slow in these machines, so it almost doubled the median.
 - Runs of five to seven long polls looked like a save's work. They coincide with no phase, and the script did not check whether a save was running.
+
+## The release
+
+Five alternating rounds of 30 s on an otherwise idle machine, with 42dcc10f. Times are p50 / p99 / p99.99 / maximum in µs, on emulated storage, which is not durable. No run had a miss.
+
+| 0.4.0 | 0.5.0 | The bare probe | Ratio of the last two maxima |
+|---|---|---|---|
+| 98 / 192 / 305 / 1,281 | 97 / 190 / 381 / 2,638 | 62 / 122 / 321 / 7,351 | 0.36 |
+| 99 / 192 / 618 / 1,588 | 95 / 196 / 467 / 1,638 | 61 / 112 / 218 / 1,741 | 0.94 |
+| 91 / 182 / 422 / 5,156 | 86 / 172 / 293 / 733 | 58 / 103 / 175 / 400 | 1.83 |
+| 87 / 175 / 274 / 502 | 89 / 177 / 311 / 658 | 59 / 108 / 697 / 3,388 | 0.19 |
+| 85 / 165 / 252 / 814 | 88 / 172 / 236 / 6,874 | 58 / 104 / 227 / 5,152 | 1.33 |
+
+An earlier build had a p99.99 of 283 (257 to 1,417) in five such rounds, beside 258 (248 to 1,044) for 0.4.0 and 278 (201 to 2,372) for the probe. Three pairs of 15 s with a build between the two had 918, 276 and 553, against 987, 252 and 257.
+So the two versions cannot be told apart at this percentile.
+
+The same build ran `stalls.toml` twice and `card-day.toml` once, verified, without a miss, an election or a hot-path allocation. At 600,000/s without standby connections, the slowest request of a kill took 6.2 and 7.7 ms, and that of a pause 72 and 69.
