@@ -158,6 +158,7 @@ struct Replica::Parts final : StatusSource {
   StorageOptions add_rollback_repair(StorageOptions options) {
     if (!code_tracker.is_enabled()) return options;
     options.review_snapshot = [this](SnapshotReplacer& replacer) {
+      code_tracker.record_snapshot(*storage->get_snapshot_store().open_newest());
       repair_rollback(view, code_tracker.get_id(), replacer);
     };
     return options;
@@ -253,7 +254,7 @@ Replica::~Replica() = default;
 void Replica::recover() {
   parts_->sequencer->recover();
   parts_->code_tracker.load_start_history(parts_->storage->get_snapshot_store());
-  if (parts_->code_tracker.is_rolled_back()) parts_->sequencer->record_rollback();
+  if (parts_->code_tracker.has_log_of_other_code()) parts_->sequencer->ignore_replayed_records();
   enforce_revocations();
   parts_->view.network.start_listening();
 }

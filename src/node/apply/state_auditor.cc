@@ -73,7 +73,7 @@ void StateAuditor::compare_checksum(const ResultProbe& own_probe) {
 }
 
 void StateAuditor::declare_divergence(const ReplayCheck::Mismatch& mismatch) {
-  if (mismatch.index <= rollback_index_ || replica_.tasks.state_check.is_refuted.exchange(true)) return;
+  if (mismatch.index <= ignored_index_ || replica_.tasks.state_check.is_refuted.exchange(true)) return;
   results_.declare_divergence(
       "its state at index {} differs from the majority's (state_checksum={:016x}, expected {:016x})", mismatch.index,
       mismatch.own_checksum, mismatch.expected_checksum);

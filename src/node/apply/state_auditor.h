@@ -16,8 +16,8 @@ class StateAuditor {
 
   // Call after applying an entry that is not a command.
   void record_entry(const EntryHeader& header);
-  // A later executable may have computed the recorded checksums up to `last_index`, so they refute no state.
-  void record_rollback(Index last_index) { rollback_index_ = last_index; }
+  // Another executable may have computed the recorded checksums up to `last_index`, so they refute no state.
+  void ignore_records(Index last_index) { ignored_index_ = last_index; }
   // Call about once per heartbeat interval. `installed_index` is that of the last snapshot from another node, or 0.
   void run_timers(Index applied_index, Index installed_index, bool has_log_space);
 
@@ -78,7 +78,7 @@ class StateAuditor {
   bool is_disputed_ = false;        // By the last record whose checkpoint this node has computed.
   Nanoseconds check_time_ns_ = 0;   // When this node last started a comparison or applied a record.
   Nanoseconds leader_time_ns_ = 0;  // When it last knew a leader.
-  Index rollback_index_ = 0;        // See record_rollback.
+  Index ignored_index_ = 0;         // See ignore_records.
   Check check_;
   Wait backup_wait_;
   Wait other_wait_;

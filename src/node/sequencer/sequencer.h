@@ -53,8 +53,8 @@ class Sequencer final : public Agent, private RaftHost, private RecoveryTarget {
 
   // Blocks while it replays the disk.
   void recover();
-  // Call after recover, if a later executable has run on this node.
-  void record_rollback() { state_auditor_.record_rollback(recovered_index_); }
+  // Call after recover, if another executable may have applied the recovered log.
+  void ignore_replayed_records() { state_auditor_.ignore_records(recovered_index_); }
   std::size_t poll(Nanoseconds now_ns) override;
   [[nodiscard]] StallRecorder& get_stall_recorder() { return stalls_; }
 

@@ -10,6 +10,10 @@ class CodeTracker {
  public:
   explicit CodeTracker(const CodeId& id) : id_(id) {}
 
+  // Call during the recovery, if the node has a snapshot.
+  void record_snapshot(const SnapshotReader& reader) {
+    has_saved_snapshot_ = reader.read_code_history().contains_id(id_);
+  }
   // Call once, before any Task runs.
   void load_start_history(const SnapshotStore& store);
   // For one Task. Writes at most once. Precondition: the storage is not read-only.
@@ -18,8 +22,10 @@ class CodeTracker {
   // False for a built-in state machine.
   [[nodiscard]] bool is_enabled() const { return id_.is_set(); }
   [[nodiscard]] const CodeId& get_id() const { return id_; }
-  // Whether code that came after this process's has run on the node.
-  [[nodiscard]] bool is_rolled_back() const { return start_history_.has_later_id(id_); }
+  // Whether other code may have applied the entries after the snapshot that the node started with.
+  [[nodiscard]] bool has_log_of_other_code() const {
+    return is_enabled() && (!has_saved_snapshot_ || start_history_.has_later_id(id_));
+  }
   // Returns the history of the state that `reader` has.
   [[nodiscard]] CodeHistory read_history(const SnapshotReader& reader) const;
   // Returns the history of a state that this process has computed from one with `history`.
@@ -33,6 +39,7 @@ class CodeTracker {
   // both.
   CodeHistory start_history_;
   bool needs_save_ = false;
+  bool has_saved_snapshot_ = false;  // This code saved the snapshot that the node started with.
 };
 
 }  // namespace flatlog

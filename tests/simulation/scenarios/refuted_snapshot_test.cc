@@ -71,6 +71,39 @@ class RefutedSnapshotScenario : protected HiddenValueType, public PaymentScenari
     }
   }
 
+  void restart_with_executable(std::uint64_t executable_id) {
+    instances.clear();
+    for (const ReplicaId id : {1, 2, 3}) {
+      get_node(id).set_state_machine_type(type);
+      get_node(id).set_executable_id(executable_id);
+      restart_replica(id);
+    }
+  }
+
+  // With executable 2.
+  void start_embedded_cluster() {
+    ClusterOptions options{.replica_count = 3};
+    options.node.is_embedded = true;
+    start_cluster(kVersion1, options);
+    allow_divergence();
+    restart_with_executable(2);
+  }
+
+  // The defective executable 3 runs on all nodes until a state check.
+  void expect_repair_by_executable(std::uint64_t executable_id) {
+    start_embedded_cluster();
+    save_snapshots();
+    restart_with_executable(3);
+    for (HiddenValue* instance : instances) instance->flip_bit();
+    get_cluster().advance_time(61 * kSecond);
+    commit_commands(3);
+    for (int count = 0; count < 2; ++count) {
+      restart_with_executable(executable_id);
+      for (const ReplicaId id : {1, 2, 3}) ASSERT_EQ(get_result_state(id), ResultState::kConsistent) << id;
+      commit_commands(1);
+    }
+  }
+
   void wait_for_divergence() {
     get_cluster().advance_time(61 * kSecond);
     commit_commands(3);
@@ -119,30 +152,22 @@ TEST_F(RefutedSnapshotScenario, RestartRepairsAnErrorThatNoSnapshotHas) {
   EXPECT_EQ(get_result_state(2), ResultState::kConsistent);
 }
 
-TEST_F(RefutedSnapshotScenario, StateRecordOfARolledBackExecutableRefutesNoSnapshot) {
-  ClusterOptions options{.replica_count = 3};
-  options.node.is_embedded = true;
-  start_cluster(kVersion1, options);
-  allow_divergence();
-  const auto restart_with_executable = [&](std::uint64_t executable_id) {
-    instances.clear();
-    for (const ReplicaId id : {1, 2, 3}) {
-      get_node(id).set_state_machine_type(type);
-      get_node(id).set_executable_id(executable_id);
-      restart_replica(id);
-    }
-  };
-  restart_with_executable(2);
-  save_snapshots();
-  restart_with_executable(3);
+TEST_F(RefutedSnapshotScenario, StateRecordOfARolledBackExecutableRefutesNoSnapshot) { expect_repair_by_executable(2); }
+
+TEST_F(RefutedSnapshotScenario, StateRecordOfAnEarlierExecutableRefutesNoSnapshot) { expect_repair_by_executable(4); }
+
+TEST_F(RefutedSnapshotScenario, RestartOfTheSameEmbeddedExecutableFindsTheDivergenceAgain) {
+  start_embedded_cluster();
+  instances.clear();
+  restart_replica(3);
   for (HiddenValue* instance : instances) instance->flip_bit();
+  save_snapshots();
   get_cluster().advance_time(61 * kSecond);
   commit_commands(3);
-  for (int count = 0; count < 2; ++count) {
-    restart_with_executable(2);
-    for (const ReplicaId id : {1, 2, 3}) ASSERT_EQ(get_result_state(id), ResultState::kConsistent) << id;
-    commit_commands(1);
-  }
+  get_cluster().advance_time(kSecond);
+  ASSERT_EQ(get_result_state(3), ResultState::kDiverged);
+  restart_replica(3);
+  EXPECT_EQ(get_result_state(3), ResultState::kDiverged);
 }
 
 TEST_F(RefutedSnapshotScenario, OnlySurvivorIsRestoredOnlyIfTheOperatorAcceptsItsState) {
