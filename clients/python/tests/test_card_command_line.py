@@ -182,6 +182,16 @@ def test_copy_in_another_legacy_encoding_is_not_booked_again(open_ledger):
     assert get_posted(ledger) == [-5, 5, 0]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy has no marked encoding, or has other digits")
+@pytest.mark.parametrize("encoding", ["ascii", "gb18030"])
+def test_copy_in_ascii_or_gb18030_is_not_booked_again(open_ledger, encoding):
+    cluster, ledger = open_ledger()
+    text = HEADER.strip() + ",reference\n1,2,5,840,Straße\n"
+    load_bytes(cluster.config_path, text.encode()).check_returncode()
+    load_bytes(cluster.config_path, text.encode(encoding, errors="ignore"), name="tuesday")
+    assert get_posted(ledger) == [-5, 5, 0]
+
+
 def test_concurrent_loads_book_one_file_for_a_name_and_one_name_for_a_file(open_ledger, tmp_path):
     cluster, ledger = open_ledger()
     loads = [*((f"1,2,{100 + number},840\n", "one") for number in range(4)),

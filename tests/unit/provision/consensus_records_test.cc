@@ -11,12 +11,15 @@
 #include "os/small_file.h"
 #include "storage/identity/metadata_file.h"
 #include "support/io_test_support.h"
+#include "support/known_issue.h"
 #include "support/system_call_failure.h"
 
 namespace flatlog {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::size_t kVersion04SizeBytes = 24;
 
 Config make_config(const fs::path& data_directory) {
   Config config;
@@ -103,10 +106,14 @@ TEST(ConsensusRecordsTest, SealHoldsUnlessTheOtherFileIsBothLaterAndHigher) {
 }
 
 TEST(ConsensusRecordsTest, SealWithoutASequenceEndsOnlyWithTheNextGeneration) {
-  constexpr std::size_t kVersion04SizeBytes = 24;
   const std::string sealed = make_seal_file({11}).substr(0, kVersion04SizeBytes);
   expect_generation(sealed, make_seal_file({21, 22}), 11);
   expect_generation(sealed, make_seal_file({12}), 12);
+}
+
+TEST(ConsensusRecordsTest, KnownIssueCopyRestoresASealThatVersion04HasEnded) {
+  const std::string unsealed = make_seal_file({11, 12, 21, 22}).substr(0, kVersion04SizeBytes);
+  check_known_issue(load_generation(unsealed, make_seal_file({11})) == 22, "version 0.4 does not update the copy");
 }
 
 }  // namespace
