@@ -14,3 +14,6 @@ Either comparison alone would end a seal that must hold. A replica can adopt a p
 **Remains.** The ended seal still returns from an unwritable file if 0.4.0 wrote that, or if the replica's last generation is the end of a peer's lower seal. `admin unseal` ends it again.
 
 **Tests.** `ConsensusRecordsTest.OutdatedFileDoesNotRestoreAnEndedSeal`, `SealHoldsUnlessTheOtherFileIsBothLaterAndHigher` and `SealWithoutASequenceEndsOnlyWithTheNextGeneration`.
+
+A later independent model tester reproduced a variant: a sealed replica runs 0.4.0, which updates no copy, while a second seal begins and ends. Its upgrade then restores the first seal.
+No fix was built, since a seal that wrongly holds loses nothing. `ConsensusRecordsTest.KnownIssueCopyRestoresASealThatVersion04HasEnded` shows it.
