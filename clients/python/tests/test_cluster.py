@@ -101,9 +101,10 @@ def test_command_for_a_stopped_cluster_is_refused(start_cluster):
 
 def test_overwritten_index_raises_with_the_first_available_one(start_cluster):
     cluster = start_cluster(segment_count=4)
+    command_indexes = []
 
     def write_until_overwritten():
-        client.execute_commands(make_deposits(2000, bytes(472)))
+        command_indexes.extend(reply.log_index for reply in client.execute_commands(make_deposits(2000, bytes(472))))
         try:
             next(Subscription(cluster.config_path))
         except NotRetainedError as error:
@@ -116,7 +117,8 @@ def test_overwritten_index_raises_with_the_first_available_one(start_cluster):
     while True:
         try:
             with Subscription(cluster.config_path, index) as subscription:
-                assert next(subscription).log_index == index
+                # A segment can start with an entry that is not a command.
+                assert next(subscription).log_index == min(each for each in command_indexes if each >= index)
                 return
         except NotRetainedError as later_error:  # An idle cluster also appends entries, which may recycle a segment.
             assert later_error.first_available_index > index

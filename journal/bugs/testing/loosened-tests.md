@@ -93,3 +93,8 @@ It now waits until that thread asks for the entry after the last one, so the fra
 
 Two cases of `test_checker_rejects_mutated_history` failed in one CI run. They replace the results of the first card commands, but the recorded run had answered the first command three times over datagrams.
 The checker took the last copy, which still had the original decline. The mutation now removes those copies. The assertion is unchanged, and both cases pass on the recording that failed.
+
+## A segment that starts without a command
+
+`test_overwritten_index_raises_with_the_first_available_one` failed in one CI run: it expected a command at the first retained index, 1,701, and got the one at 1,702. The log also has entries that are not commands, about one in a hundred there,
+so a segment can start with one; that entry's type was not recorded. The test now expects exactly the first acknowledged command from that index on, so it still fails if a command is skipped.
